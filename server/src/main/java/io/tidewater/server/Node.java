@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
@@ -36,6 +37,7 @@ import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.observe.Pressure;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.service.Stalls;
 import io.tidewater.server.service.Workers;
 import io.tidewater.server.write.FairLogs;
 import io.tidewater.server.write.WriteGateway;
@@ -112,12 +114,19 @@ public final class Node implements AutoCloseable {
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
         HttpRoutes routes = new HttpRoutes(gatekeeper);
+        ClientBuffers buffers =
+                new ClientBuffers(context.bytesFor(MemoryShare.HTTP_BODIES), settings.get(Stalls.TIMEOUT));
+        context.metrics()
+                .gauge(
+                        "client_buffer_bytes",
+                        "Requests that are arriving, and answers that wait for slow clients",
+                        buffers::heldBytes);
         Doorway nativeDoorway = security.newDoorway();
         inbound.listen(own.nativeAddress(), channel -> {
             nativeDoorway.enter(channel);
-            dispatcher.attach(channel);
+            dispatcher.attach(channel, buffers);
         });
-        routes.listen(web, own.httpAddress(), security.newDoorway(), context.bytesFor(MemoryShare.HTTP_BODIES));
+        routes.listen(web, own.httpAddress(), security.newDoorway(), buffers, context.memory());
 
         // The parts need one another in a circle, which these close once the later ones exist.
         CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();
@@ -209,7 +218,7 @@ public final class Node implements AutoCloseable {
 
         Services services = new Services(
                 cluster, tables, writes, stages, query.sql(), query.shortReads(), own(new Workers(own.cores())));
-        new NativeEndpoints(services, reports, dispatcher);
+        new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new Tickets(context, routes), routes);
         new StageEndpoints(services, routes);

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Tls;
 import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.service.Stalls;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import java.nio.file.Path;
@@ -43,7 +44,15 @@ final class SecuritySettings {
             "node.greeting_timeout", "10s", "How long a new connection has for its handshake and to show its key");
 
     static final List<Setting<?>> ALL = List.of(
-            SECRET, ADMIN_KEY, CERTIFICATE_FILE, KEY_FILE, CA_FILE, ALLOW_PLAINTEXT, MAX_CONNECTIONS, GREETING_TIMEOUT);
+            SECRET,
+            ADMIN_KEY,
+            CERTIFICATE_FILE,
+            KEY_FILE,
+            CA_FILE,
+            ALLOW_PLAINTEXT,
+            MAX_CONNECTIONS,
+            GREETING_TIMEOUT,
+            Stalls.TIMEOUT);
 
     private final Settings settings;
     private final @Nullable JdkSslContext serving;
@@ -68,8 +77,11 @@ final class SecuritySettings {
                     "A node listens beyond loopback only with TLS: set tls.certificate_file, "
                             + "tls.key_file and tls.ca_file or, on a network that you trust, tls.allow_plaintext=true");
         }
-        if (settings.get(MAX_CONNECTIONS) == 0 || settings.get(GREETING_TIMEOUT) == 0) {
-            throw new IllegalArgumentException("node.max_connections and node.greeting_timeout must be above 0");
+        if (settings.get(MAX_CONNECTIONS) == 0
+                || settings.get(GREETING_TIMEOUT) == 0
+                || settings.get(Stalls.TIMEOUT) == 0) {
+            throw new IllegalArgumentException(
+                    "node.max_connections, node.stall_timeout and node.greeting_timeout must be above 0");
         }
         serving = hasTls ? Tls.serving(path(CERTIFICATE_FILE), path(KEY_FILE)) : null;
         calling = hasTls ? Tls.trusting(has(CA_FILE) ? path(CA_FILE) : null) : null;

@@ -8,17 +8,40 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@link ColumnBatch}es, row by row or column by column. One thread uses it, and may use it again. */
 public final class BatchBuilder {
+    /** Columns that turn out to hold only nulls are left out of a write, so only {@link BatchCheck} can judge it to the byte. */
+    private static final long SLACK_BYTES = 1 << 20;
+
     private final List<ColumnBuilder> columns;
+    private final long maxBytes;
+    private final LongConsumer heap;
+    private long capacityBytes;
 
     public BatchBuilder(List<Column> columns) {
+        this(columns, Long.MAX_VALUE, _ -> {});
+    }
+
+    private BatchBuilder(List<Column> columns, long maxBytes, LongConsumer heap) {
         this.columns = new ArrayList<>(columns.size());
+        this.maxBytes = maxBytes;
+        this.heap = heap;
+        ColumnBuilder.Growth growth = this::allow;
         for (Column column : columns) {
-            this.columns.add(new ColumnBuilder(column));
+            this.columns.add(new ColumnBuilder(column, growth));
         }
+    }
+
+    /**
+     * A builder that fails with {@link ErrorCode#TOO_LARGE} in place of growing beyond the size of one write. Before it takes
+     * more of the heap it tells {@code heap} how much it will then have in all, which may refuse by throwing. After either
+     * failure it must not be used again.
+     */
+    public static BatchBuilder forWrite(List<Column> columns, LongConsumer heap) {
+        return new BatchBuilder(columns, ColumnBatch.MAX_WRITE_BYTES + SLACK_BYTES, heap);
     }
 
     public ColumnBuilder column(int index) {
@@ -93,7 +116,9 @@ public final class BatchBuilder {
             kept.add(columns.getFirst());
         }
         kept.forEach(column -> column.addNulls(rows - column.rowCount()));
-        byte[] out = new byte[Math.toIntExact(sizeBytes(kept))];
+        long sizeBytes = sizeBytes(kept);
+        heap.accept(capacityBytes + sizeBytes);
+        byte[] out = new byte[Math.toIntExact(sizeBytes)];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
         header.put((byte) ColumnBatch.VERSION)
                 .put((byte) 0)
@@ -113,6 +138,18 @@ public final class BatchBuilder {
         }
         truncate(0);
         return ColumnBatch.of(out);
+    }
+
+    private void allow(long addedBytes, long oldCapacity, long newCapacity) {
+        // The columns are summed only when they could be too large, so that many small ones grow cheaply.
+        if (capacityBytes + newCapacity > maxBytes && sizeBytes() + addedBytes > maxBytes) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "The rows pass the limit of %,d bytes for one write at row %,d; split them"
+                            .formatted(ColumnBatch.MAX_WRITE_BYTES, Math.max(1, rowCount())));
+        }
+        heap.accept(capacityBytes + newCapacity);
+        capacityBytes += newCapacity - oldCapacity;
     }
 
     private static long sizeBytes(List<ColumnBuilder> columns) {

@@ -11,9 +11,9 @@ import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -32,7 +32,13 @@ public final class ColumnBuilder {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** Asked before one of a column's arrays is replaced by a larger one. It refuses by throwing. */
+    interface Growth {
+        void allow(long addedBytes, long oldCapacity, long newCapacity);
+    }
+
     private final Column column;
+    private final Growth growth;
     private final int widthBytes;
     private final BitSet nulls = new BitSet();
     /** The fixed-width values, or where each variable one ends. */
@@ -43,8 +49,9 @@ public final class ColumnBuilder {
     private int dataBytes;
     private int rows;
 
-    ColumnBuilder(Column column) {
+    ColumnBuilder(Column column, Growth growth) {
         this.column = column;
+        this.growth = growth;
         this.widthBytes = column.type().widthBytes();
     }
 
@@ -67,10 +74,10 @@ public final class ColumnBuilder {
     }
 
     public void addNulls(int count) {
-        nulls.set(rows, rows + count);
         int width = widthBytes == 0 ? Integer.BYTES : widthBytes;
-        int offset = claim(count * width);
+        int offset = claim((long) count * width);
         rows += count - 1;
+        nulls.set(rows - count, rows);
         Arrays.fill(values, offset, valueBytes, (byte) 0);
         for (; widthBytes == 0 && offset < valueBytes; offset += width) {
             INT.set(values, offset, dataBytes);
@@ -123,11 +130,19 @@ public final class ColumnBuilder {
             addInt(dataBytes);
             return;
         }
-        try {
-            addBytes(MemorySegment.ofBuffer(UTF_8.newEncoder().encode(CharBuffer.wrap(text, offset, length))));
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException(e);
+        long encodedBytes = length;
+        for (int index = offset; index < offset + length; index++) {
+            encodedBytes += text[index] < 0x80 ? 0 : text[index] < 0x800 || Character.isSurrogate(text[index]) ? 1 : 2;
         }
+        reserveData(encodedBytes);
+        ByteBuffer out = ByteBuffer.wrap(data).position(dataBytes);
+        if (UTF_8.newEncoder()
+                .encode(CharBuffer.wrap(text, offset, length), out, true)
+                .isError()) {
+            throw new IllegalArgumentException("it has half of a surrogate pair");
+        }
+        dataBytes = out.position();
+        addInt(dataBytes);
     }
 
     public void addBytes(MemorySegment value) {
@@ -140,7 +155,7 @@ public final class ColumnBuilder {
 
     /** Adds fixed-width values, none of them null, that are already in the batch layout. */
     public void addValues(MemorySegment source, long offset, int count) {
-        int start = claim(count * widthBytes);
+        int start = claim((long) count * widthBytes);
         MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, values, start, count * widthBytes);
         rows += count - 1;
     }
@@ -179,7 +194,8 @@ public final class ColumnBuilder {
     }
 
     /**
-     * Adds a Java value of the class that {@link ColumnVector#valueAt} returns, or another number that fits.
+     * Adds a Java value of the class that {@link ColumnVector#valueAt} returns, or another number that fits. A whole
+     * number must fit exactly. A fraction goes into REAL or DOUBLE as the nearest value, as it does from text.
      *
      * @throws IllegalArgumentException if it does not fit; nothing is added then
      */
@@ -194,8 +210,8 @@ public final class ColumnBuilder {
                 case BOOLEAN -> addBoolean(as(Boolean.class, value));
                 case INTEGER -> addInt(Math.toIntExact(whole(as(Number.class, value))));
                 case BIGINT -> addLong(whole(as(Number.class, value)));
-                case REAL -> addFloat(single(as(Number.class, value)));
-                case DOUBLE -> addDouble(as(Number.class, value).doubleValue());
+                case REAL -> addFloat((float) nearest(as(Number.class, value), true));
+                case DOUBLE -> addDouble(nearest(as(Number.class, value), false));
                 case DECIMAL -> addDecimal(exact(as(Number.class, value)));
                 case DATE -> addInt(Math.toIntExact(as(LocalDate.class, value).toEpochDay()));
                 case TIMESTAMP ->
@@ -253,31 +269,52 @@ public final class ColumnBuilder {
                 : exact(number).longValueExact();
     }
 
-    private static float single(Number number) {
-        if (Float.isInfinite(number.floatValue()) && !Double.isInfinite(number.doubleValue())) {
+    private static double nearest(Number number, boolean single) {
+        double near = single ? number.floatValue() : number.doubleValue();
+        boolean fits = switch (number) {
+            case Double _, Float _ ->
+                Double.isFinite(near) == Double.isFinite(number.doubleValue())
+                        && (near == 0) == (number.doubleValue() == 0);
+            case BigDecimal decimal -> Double.isFinite(near) && (near == 0) == (decimal.signum() == 0);
+            case Long _, Integer _ -> near != 0x1p63 && (long) near == number.longValue();
+            default -> new BigDecimal(near).compareTo(exact(number)) == 0;
+        };
+        if (!fits) {
             throw new ArithmeticException();
         }
-        return number.floatValue();
+        return near;
     }
 
+    /** A binary fraction stands for its shortest spelling, such as 0.1. That would change the last digits of a whole one. */
     private static BigDecimal exact(Number number) {
-        return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
+        return switch (number) {
+            case BigDecimal decimal -> decimal;
+            case Double _, Float _
+            when Math.rint(number.doubleValue()) == number.doubleValue() -> new BigDecimal(number.doubleValue());
+            default -> new BigDecimal(number.toString());
+        };
     }
 
-    private void reserveData(int length) {
+    private void reserveData(long length) {
         if (data.length - dataBytes < length) {
-            data = Arrays.copyOf(data, Math.max(Math.addExact(dataBytes, length), data.length * 2));
+            data = grown(data, dataBytes, length);
         }
     }
 
-    private int claim(int length) {
+    private int claim(long length) {
         int offset = valueBytes;
         if (values.length - offset < length) {
-            values = Arrays.copyOf(values, Math.max(Math.addExact(offset, length), values.length * 2));
+            values = grown(values, offset, length);
         }
-        valueBytes += length;
+        valueBytes = (int) (offset + length);
         rows++;
         return offset;
+    }
+
+    private byte[] grown(byte[] array, int usedBytes, long addedBytes) {
+        long capacity = Math.max(usedBytes + addedBytes, 2L * array.length);
+        growth.allow(addedBytes, array.length, capacity);
+        return Arrays.copyOf(array, Math.toIntExact(capacity));
     }
 
     boolean hasNulls() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields of varying size in binary queries and pages. Each starts with a 32-bit length or count. */
 final class Fields {
+    /** An item can take one byte here and dozens on the heap. No statement can name this many parameters. */
+    private static final int MAX_ITEMS = 500_000;
+
     private Fields() {}
 
     static void writeBytes(ByteBuf out, byte[] bytes) {
@@ -42,6 +45,10 @@ final class Fields {
         int count = readCount(in);
         if (count == 0) {
             return List.of();
+        }
+        if (count > MAX_ITEMS) {
+            throw new IllegalArgumentException(
+                    "a list has %,d items, and the limit is %,d".formatted(count, MAX_ITEMS));
         }
         List<T> items = new ArrayList<>();
         while (items.size() < count) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +71,15 @@ public final class Dispatcher<C> {
         }
     }
 
-    /** Sets up an accepted connection. */
+    /** Sets up an accepted connection that shares its buffers with no other. */
     public void attach(Channel channel) {
+        attach(channel, new ClientBuffers(0, ClientBuffers.DEFAULT_PAUSE_MILLIS));
+    }
+
+    /** Sets up an accepted connection. If it is a client's, it is bounded by these buffers. */
+    public void attach(Channel channel, ClientBuffers buffers) {
         FrameReader decoder = new FrameReader(Frames.MAX_HELLO_BYTES);
-        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), decoder, new Requests(decoder));
+        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), decoder, new Requests(decoder, buffers));
     }
 
     private Route<?, ?, C> route(int methodId) {
@@ -88,12 +94,14 @@ public final class Dispatcher<C> {
 
     private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
         private final FrameReader decoder;
+        private final ClientBuffers buffers;
         private final AnswerCodecs codecs = new AnswerCodecs();
         private @Nullable C caller;
         private boolean fromNode;
         private int openRequests;
 
-        Requests(FrameReader decoder) {
+        Requests(FrameReader decoder, ClientBuffers buffers) {
+            this.buffers = buffers;
             this.decoder = decoder;
         }
 
@@ -123,6 +131,22 @@ public final class Dispatcher<C> {
             }
         }
 
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (!(event instanceof FrameReader.Skipped(byte kind, int methodId, int call))) {
+                context.fireUserEventTriggered(event);
+            } else if (kind != Frames.REQUEST) {
+                // A message without an answer may only be lost with its connection.
+                context.close();
+            } else {
+                Problem problem = Problem.of(ErrorCode.OVERLOADED, "This node has too many requests arriving")
+                        .withOutcome(Outcome.NOT_WRITTEN)
+                        .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(100, 400));
+                context.writeAndFlush(
+                        Frames.encode(context.alloc(), Frames.FAILURE, methodId, call, Frames.PROBLEM, problem));
+            }
+        }
+
         private void greet(ChannelHandlerContext context, ByteBuf payload) {
             if (caller == null) {
                 Hello hello = decode(Hello.METHOD, payload);
@@ -134,6 +158,7 @@ public final class Dispatcher<C> {
                     Doorway.welcomeNode(context.channel());
                 } else {
                     Doorway.welcome(context.channel());
+                    decoder.bound(buffers, buffers.watch(context.channel()));
                 }
                 caller = admitted;
                 decoder.allowFullSize();

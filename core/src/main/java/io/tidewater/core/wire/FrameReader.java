@@ -4,16 +4,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on each verified frame from its kind onward. After a damaged one it passes on nothing.
  *
  * <p>A frame that arrives in one read is not copied. One that does not is gathered in a buffer of its own size, so an idle
- * connection holds no memory.
+ * connection holds no memory. A client's frame for which there is no room is read and thrown away, and reported as {@link
+ * Skipped}.
  */
 final class FrameReader extends ChannelInboundHandlerAdapter {
+    /** The head of a frame that was whole and undamaged. */
+    record Skipped(byte kind, int methodId, int call) {}
+
     private static final int LENGTH_BYTES = 4;
+    private static final int CHECKED_FROM = 8;
+    private static final int HEAD_BYTES = LENGTH_BYTES + Frames.MIN_BYTES;
 
     /** A length is only a claim, so room beyond this is made in step with what has really come. */
     private static final int TRUSTED_BYTES = 512 << 10;
@@ -23,6 +30,14 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     private int maxBytes;
     private boolean damaged;
     private @Nullable ByteBuf partial;
+    private @Nullable ClientBuffers buffers;
+    private @Nullable Arrival arrival;
+    private int sharedBytes;
+
+    /** While a frame is being skipped, {@link #partial} holds only its head. */
+    private @Nullable CRC32C skippedChecksum;
+
+    private int bytesToSkip;
 
     FrameReader(int maxBytes) {
         this.maxBytes = maxBytes;
@@ -30,6 +45,12 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
 
     void allowFullSize() {
         maxBytes = Frames.MAX_BYTES;
+    }
+
+    /** From now on unfinished frames are bounded, as a client's must be. */
+    void bound(ClientBuffers shared, Arrival watch) {
+        buffers = shared;
+        arrival = watch;
     }
 
     @Override
@@ -53,26 +74,87 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         if (partial != null) {
             partial.release();
-            partial = null;
+            endFrame();
         }
     }
 
     /** Takes what belongs to the unfinished frame, and returns that if it is now whole. */
     private @Nullable ByteBuf gather(ChannelHandlerContext context, ByteBuf in) {
         if (partial == null) {
-            partial = context.alloc().ioBuffer(Math.min(frameBytes(in), TRUSTED_BYTES));
+            partial = context.alloc().ioBuffer(HEAD_BYTES);
+            if (arrival != null) {
+                arrival.begin();
+            }
         }
         ByteBuf frame = partial;
         int wantedBytes = frameBytes(frame);
-        int count = Math.min(in.readableBytes(), wantedBytes - frame.readableBytes());
-        if (count > frame.writableBytes()) {
-            frame.capacity(Math.min(wantedBytes, Math.max(TRUSTED_BYTES, GROWTH * (frame.readableBytes() + count))));
+        int missingBytes = skippedChecksum != null
+                ? bytesToSkip
+                : (frame.readableBytes() < HEAD_BYTES ? Math.min(wantedBytes, HEAD_BYTES) : wantedBytes)
+                        - frame.readableBytes();
+        int count = Math.min(in.readableBytes(), missingBytes);
+        if (skippedChecksum == null && count > frame.writableBytes()) {
+            int capacity = Math.min(wantedBytes, Math.max(TRUSTED_BYTES, GROWTH * (frame.readableBytes() + count)));
+            if (!share(capacity)) {
+                beginSkipping(context, frame, missingBytes);
+                return null;
+            }
+            frame.capacity(capacity);
+        }
+        if (arrival != null) {
+            arrival.add(count);
+        }
+        if (skippedChecksum != null) {
+            skip(context, frame, skippedChecksum, in.readSlice(count));
+            return null;
         }
         if (frame.writeBytes(in, count).readableBytes() < frameBytes(frame)) {
             return null;
         }
-        partial = null;
+        endFrame();
         return frame;
+    }
+
+    private void beginSkipping(ChannelHandlerContext context, ByteBuf frame, int missingBytes) {
+        skippedChecksum = new CRC32C();
+        skippedChecksum.update(frame.nioBuffer(CHECKED_FROM, frame.readableBytes() - CHECKED_FROM));
+        bytesToSkip = missingBytes;
+        partial = context.alloc().ioBuffer(HEAD_BYTES).writeBytes(frame, 0, HEAD_BYTES);
+        frame.release();
+        share(0);
+    }
+
+    private void skip(ChannelHandlerContext context, ByteBuf head, CRC32C checksum, ByteBuf bytes) {
+        checksum.update(bytes.nioBuffer());
+        bytesToSkip -= bytes.readableBytes();
+        if (bytesToSkip > 0) {
+            return;
+        }
+        int expected = head.skipBytes(LENGTH_BYTES).readInt();
+        Skipped skipped = new Skipped(head.readByte(), head.readUnsignedShort(), head.readInt());
+        head.release();
+        endFrame();
+        if (expected != (int) checksum.getValue()) {
+            throw damage("its checksum does not match");
+        }
+        context.fireUserEventTriggered(skipped);
+    }
+
+    private void endFrame() {
+        partial = null;
+        skippedChecksum = null;
+        share(0);
+        if (arrival != null) {
+            arrival.end();
+        }
+    }
+
+    private boolean share(int bytes) {
+        if (buffers != null && !buffers.resize(sharedBytes, bytes)) {
+            return false;
+        }
+        sharedBytes = bytes;
+        return true;
     }
 
     /** The size of the frame that starts here, or of its length while that is incomplete. */

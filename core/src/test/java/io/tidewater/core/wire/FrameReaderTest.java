@@ -1,11 +1,16 @@
 package io.tidewater.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -56,6 +61,47 @@ class FrameReaderTest {
 
         channel.close();
         assertThat(usedBytes()).isZero();
+    }
+
+    @Test
+    void aClientsFrameWithoutRoomIsSkippedAndTheNextIsRead() {
+        ClientBuffers buffers = new ClientBuffers(0, 60_000);
+        channel.pipeline().get(FrameReader.class).bound(buffers, buffers.watch(channel));
+        List<Object> events = new ArrayList<>();
+        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void userEventTriggered(ChannelHandlerContext context, Object event) {
+                events.add(event);
+            }
+        });
+        buffers.resize(0, Frames.MAX_BYTES - 1_000_000);
+        long othersBytes = buffers.heldBytes();
+
+        writeInPieces(Frames.encode(memory, Frames.REQUEST, 2, 7, TEXT, "x".repeat(3_000_000)));
+        writeInPieces(Frames.encode(memory, Frames.REQUEST, 2, 8, TEXT, "x".repeat(700_000)));
+
+        assertThat(events).containsExactly(new FrameReader.Skipped(Frames.REQUEST, 2, 7));
+        assertThat(channel.inboundMessages())
+                .map(frame -> ((ByteBuf) frame).skipBytes(3).readInt())
+                .containsExactly(8);
+        assertThat(buffers.heldBytes()).isEqualTo(othersBytes);
+        channel.releaseInbound();
+        assertThat(usedBytes()).isZero();
+
+        ByteBuf otherCall = Frames.encode(memory, Frames.REQUEST, 2, 9, TEXT, "x".repeat(3_000_000))
+                .setInt(11, 8);
+        assertThatThrownBy(() -> writeInPieces(otherCall)).isInstanceOf(CorruptedFrameException.class);
+        assertThat(events).hasSize(1);
+    }
+
+    private void writeInPieces(ByteBuf frame) {
+        try {
+            while (frame.isReadable()) {
+                channel.writeInbound(frame.readRetainedSlice(Math.min(frame.readableBytes(), 50_000)));
+            }
+        } finally {
+            frame.release();
+        }
     }
 
     private long usedBytes() {

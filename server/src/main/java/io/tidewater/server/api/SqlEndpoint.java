@@ -29,7 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
@@ -37,6 +37,8 @@ public final class SqlEndpoint {
 
     /** A short read's rows up to this size are formatted on the connection's thread. */
     private static final int PROMPT_BYTES = 32 << 10;
+
+    private static final Pattern READ = Pattern.compile("\\s*+(select|explain)", Pattern.CASE_INSENSITIVE);
 
     private final Services services;
     private final Tickets tickets;
@@ -77,15 +79,23 @@ public final class SqlEndpoint {
         return services.shortReads()
                 .answer(request, exchange.access())
                 .thenApply(page -> page.map(whole -> reply(exchange, format, whole))
-                        .orElseGet(() ->
-                                streamed(exchange, format, () -> execute(request.begunAt(beganNanos), exchange))));
+                        .orElseGet(() -> execute(request.begunAt(beganNanos), exchange, format)));
     }
 
     /** A read ends when its caller goes away. Any other statement is carried out, since it may be half done. */
-    private QueryResult execute(QueryRequest request, Exchange exchange) {
-        boolean isRead = request.sql().stripLeading().regionMatches(true, 0, "select", 0, 6);
-        return services.sql()
-                .execute(request, exchange.access(), isRead ? exchange.whenAbandoned() : new CompletableFuture<>());
+    private HttpRoutes.Reply execute(QueryRequest request, Exchange exchange, RowFormat format) {
+        boolean isRead = READ.matcher(request.sql()).lookingAt();
+        CompletableFuture<?> cancel = isRead ? exchange.whenAbandoned() : new CompletableFuture<>();
+        return new HttpRoutes.Reply(
+                true,
+                () -> services.sql()
+                        .submit(
+                                request,
+                                exchange.access(),
+                                cancel,
+                                services.workers().statements(),
+                                result -> stream(exchange, result, format))
+                        .join());
     }
 
     private HttpRoutes.Reply reply(Exchange exchange, RowFormat format, QueryPage page) {
@@ -94,7 +104,11 @@ public final class SqlEndpoint {
             bytes += batch.sizeBytes();
         }
         if (bytes > PROMPT_BYTES || format == RowFormat.ARROW) {
-            return streamed(exchange, format, () -> new PageResult(page));
+            return new HttpRoutes.Reply(
+                    true,
+                    () -> services.workers()
+                            .query(() -> stream(exchange, new PageResult(page), format))
+                            .join());
         }
         return new HttpRoutes.Reply(false, () -> {
             ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -103,20 +117,14 @@ public final class SqlEndpoint {
         });
     }
 
-    private HttpRoutes.Reply streamed(Exchange exchange, RowFormat format, Supplier<QueryResult> statement) {
-        return new HttpRoutes.Reply(
-                true,
-                () -> services.workers()
-                        .query(() -> {
-                            try (QueryResult result = statement.get()) {
-                                exchange.whenAbandoned().thenRun(result::close);
-                                answer(exchange, result, format);
-                            } catch (IOException e) {
-                                throw new TidewaterException(ErrorCode.UNAVAILABLE, "The result could not be sent", e);
-                            }
-                            return Empty.VALUE;
-                        })
-                        .join());
+    private static Empty stream(Exchange exchange, QueryResult result, RowFormat format) {
+        try (result) {
+            exchange.whenAbandoned().thenRun(result::close);
+            answer(exchange, result, format);
+        } catch (IOException e) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The result could not be sent", e);
+        }
+        return Empty.VALUE;
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {

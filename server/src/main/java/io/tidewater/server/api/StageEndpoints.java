@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
@@ -16,9 +17,10 @@ import io.tidewater.server.service.Services;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Watermarks, their stream of changes, and waits. */
 public final class StageEndpoints {
@@ -26,6 +28,9 @@ public final class StageEndpoints {
     private static final long DEFAULT_INTERVAL_MILLIS = 100;
     /** A quiet stream says so this often, which also notices a leader that has gone silent. */
     private static final long HEARTBEAT_MILLIS = 2_000;
+
+    /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
+    private static final long WAIT_TURN_MILLIS = 30_000;
 
     private static final int MAX_STREAMS = 1_000;
 
@@ -57,10 +62,24 @@ public final class StageEndpoints {
         if (!arguments.has("tokens")) {
             throw Arguments.invalid("'tokens' is required");
         }
-        services.stages()
-                .await(arguments.tokens("tokens"), arguments.text("stage"), exchange.access(), arguments.deadline())
-                .join();
-        Json.send(exchange, 200, Json.object().put("reached", true));
+        List<Token> tokens = arguments.tokens("tokens");
+        Deadline deadline = arguments.deadline();
+        while (!exchange.whenAbandoned().isDone()) {
+            Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
+            try {
+                services.stages()
+                        .await(tokens, arguments.text("stage"), exchange.access(), turn)
+                        .join();
+                Json.send(exchange, 200, Json.object().put("reached", true));
+                return;
+            } catch (RuntimeException e) {
+                if (turn.equals(deadline)
+                        || !turn.hasPassed()
+                        || !TidewaterException.from(e).code().isTransient()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private void watermarks(Exchange exchange, List<String> names) throws IOException {
@@ -97,19 +116,30 @@ public final class StageEndpoints {
                 Watermarks now = progress.toWatermarks();
                 WatermarkJson.sendEvent(answer, now, sent);
                 sent = now;
-                CompletableFuture<Void> pause = new CompletableFuture<Void>()
-                        .completeOnTimeout(
-                                null, Math.min(intervalMillis, end.remainingMillis()), TimeUnit.MILLISECONDS);
+                if (isAbandonedWithin(exchange, Math.min(intervalMillis, end.remainingMillis()))) {
+                    break;
+                }
                 // A figure can become provable without any stage moving, so one that is missing is asked for again.
-                boolean settled = now.stages().values().stream().allMatch(stage -> stage.token() != null);
-                pause.thenCompose(_ -> settled
-                                ? services.stages().awaitChange(progress, end.atMostMillis(HEARTBEAT_MILLIS))
-                                : pause)
-                        .join();
+                if (now.stages().values().stream().allMatch(stage -> stage.token() != null)) {
+                    services.stages()
+                            .awaitChange(progress, end.atMostMillis(HEARTBEAT_MILLIS))
+                            .join();
+                }
             } while (!end.hasPassed() && !exchange.whenAbandoned().isDone());
             answer.end();
         } finally {
             streams.release();
+        }
+    }
+
+    private static boolean isAbandonedWithin(Exchange exchange, long millis) {
+        try {
+            exchange.whenAbandoned().get(millis, TimeUnit.MILLISECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        } catch (InterruptedException | ExecutionException e) {
+            throw TidewaterException.from(e);
         }
     }
 

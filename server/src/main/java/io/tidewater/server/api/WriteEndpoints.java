@@ -18,6 +18,7 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -93,10 +94,10 @@ public final class WriteEndpoints {
                 placement,
                 new NamedWrite.Terms(
                         producer, sequence, generation, incarnationOf(arguments), level, exchange.access(), deadline),
-                new NamedRows(schema -> decode(exchange, schema)));
+                new NamedRows(schema -> decode(exchange, schema, deadline)));
     }
 
-    private ColumnBatch decode(Exchange exchange, Schema schema) {
+    private ColumnBatch decode(Exchange exchange, Schema schema, Deadline deadline) {
         RowFormat format = RowFormat.ofMediaType(
                         Objects.requireNonNullElse(exchange.header(HttpHeaderNames.CONTENT_TYPE), ""))
                 .orElseThrow(
@@ -104,16 +105,21 @@ public final class WriteEndpoints {
                                 "Content-Type must be application/x-ndjson, application/json, text/csv or application/vnd.apache.arrow.stream"));
         boolean small =
                 exchange.bodyBytes() <= SMALL_BODY_BYTES && exchange.header(HttpHeaderNames.CONTENT_ENCODING) == null;
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            try {
-                                return format.read(exchange.body(), schema);
-                            } catch (IOException e) {
-                                throw Arguments.invalid("The body cannot be read: " + e.getMessage());
-                            }
-                        },
-                        small ? Runnable::run : services.workers().decoders())
-                .join();
+        RequestMemory memory = exchange.memory();
+        ColumnBatch batch = memory.fit(
+                deadline,
+                () -> CompletableFuture.supplyAsync(
+                                () -> {
+                                    try {
+                                        return format.read(exchange.body(), schema, memory::growTo);
+                                    } catch (IOException e) {
+                                        throw Arguments.invalid("The body cannot be read: " + e.getMessage());
+                                    }
+                                },
+                                small ? Runnable::run : services.workers().decoders())
+                        .join());
+        memory.shrinkTo(batch.sizeBytes());
+        return batch;
     }
 
     private void status(Exchange exchange, List<String> names) throws IOException {

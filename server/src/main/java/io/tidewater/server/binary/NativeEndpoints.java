@@ -20,18 +20,24 @@ import io.tidewater.server.format.TextValues;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.RequestMemory;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
 public final class NativeEndpoints {
     private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
+    private static final int VALUE_BYTES = 48;
 
     private final Services services;
+    private final MemoryPool pool;
     private final Dispatcher<SocketPeers.Caller> dispatcher;
     private final Cursors cursors = new Cursors();
     private final Routes routes = new Routes();
 
-    public NativeEndpoints(Services services, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
+    public NativeEndpoints(
+            Services services, MemoryPool pool, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
+        this.pool = pool;
         this.services = services;
         this.dispatcher = dispatcher;
         serve(ClientProtocol.WRITE, this::write);
@@ -86,9 +92,36 @@ public final class NativeEndpoints {
                 .answer(request, caller.access())
                 .thenCompose(page -> page.isPresent()
                         ? CompletableFuture.completedFuture(page.get())
-                        : services.workers()
-                                .query(() -> cursors.first(
-                                        services.sql().execute(request.begunAt(beganNanos), caller.access()))));
+                        : execute(request.begunAt(beganNanos), caller));
+    }
+
+    private CompletableFuture<QueryPage> execute(QueryRequest request, SocketPeers.Caller caller) {
+        RequestMemory memory = pool.forGrowingRequest();
+        try {
+            memory.growTo(heapBytes(request));
+            return services.sql()
+                    .submit(
+                            request,
+                            caller.access(),
+                            new CompletableFuture<>(),
+                            services.workers().statements(),
+                            cursors::first)
+                    .whenComplete((_, _) -> memory.close());
+        } catch (RuntimeException e) {
+            memory.close();
+            throw e;
+        }
+    }
+
+    private static long heapBytes(QueryRequest request) {
+        long bytes = 2L * request.sql().length();
+        for (Object value : request.params()) {
+            bytes += VALUE_BYTES
+                    + (value instanceof String text
+                            ? 2L * text.length()
+                            : value instanceof byte[] blob ? blob.length : 0);
+        }
+        return bytes;
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

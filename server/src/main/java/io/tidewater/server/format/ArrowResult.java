@@ -79,13 +79,17 @@ final class ArrowResult {
         int rows = column.rowCount();
         vector.setInitialCapacity(rows);
         vector.allocateNew();
+        // Wide decimals are copied too: a HUGEINT can have 39 digits, which Arrow's setter refuses and its 128 bits
+        // hold.
+        boolean sameLayout = vector instanceof BaseFixedWidthVector fixed
+                && fixed.getTypeWidth() == column.type().widthBytes();
         for (int row = 0; row < rows; row++) {
             if (column.isNull(row)) {
                 continue;
             }
             switch (vector) {
                 case BitVector flags -> flags.set(row, column.booleanAt(row) ? 1 : 0);
-                case DecimalVector decimals -> decimals.set(row, column.decimalAt(row));
+                case DecimalVector decimals when !sameLayout -> decimals.set(row, column.decimalAt(row));
                 case BaseFixedWidthVector fixed -> fixed.setIndexDefined(row);
                 case BaseVariableWidthVector variable ->
                     variable.setSafe(
@@ -96,9 +100,7 @@ final class ArrowResult {
                 default -> throw new IllegalStateException("No column becomes " + vector.getField());
             }
         }
-        if (vector instanceof BaseFixedWidthVector
-                && !(vector instanceof BitVector)
-                && !(vector instanceof DecimalVector)) {
+        if (sameLayout) {
             int bytes = rows * column.type().widthBytes();
             MemorySegment.ofBuffer(vector.getDataBuffer().nioBuffer(0, bytes))
                     .copyFrom(column.bytes().asSlice(column.valuesOffset(), bytes));

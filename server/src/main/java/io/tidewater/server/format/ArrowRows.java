@@ -20,7 +20,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.apache.arrow.memory.AllocationListener;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
@@ -43,7 +45,6 @@ import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.ValueVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.dictionary.DictionaryEncoder;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
@@ -55,36 +56,20 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows from an Arrow IPC stream. Columns go by name, and a value may have any Arrow type that holds it exactly. */
+/** Reads rows from Arrow IPC streams, one after another. Columns go by name, and a value may have any Arrow type that holds it exactly. */
 final class ArrowRows {
     private static final long MAX_MEMORY_BYTES = 8L * ColumnBatch.MAX_WRITE_BYTES;
     private static final int MAX_SCHEMA_BYTES = 4 << 20;
+    private static final long DAY_MILLIS = 86_400_000;
 
     private ArrowRows() {}
 
     static void read(InputStream body, RowAssembler rows) {
-        try (BufferAllocator allocator = new RootAllocator(MAX_MEMORY_BYTES);
-                ArrowStreamReader reader = new ArrowStreamReader(new BoundedMessages(body, allocator), allocator)) {
-            VectorSchemaRoot root = reader.getVectorSchemaRoot();
-            List<ColumnBuilder> columns = rows.columns(
-                    root.getSchema().getFields().stream().map(Field::getName).toList());
-            while (reader.loadNextBatch()) {
-                rows.requireRoom(root.getRowCount());
-                ValueVectorUtility.validate(root);
-                for (int index = 0; index < columns.size(); index++) {
-                    FieldVector vector = root.getVector(index);
-                    DictionaryEncoding encoding = vector.getField().getDictionary();
-                    if (encoding == null) {
-                        copy(vector, columns.get(index));
-                        continue;
-                    }
-                    verifyOffsets(reader.lookup(encoding.getId()).getVector());
-                    try (ValueVector decoded =
-                            DictionaryEncoder.decode(vector, reader.lookup(encoding.getId()), allocator)) {
-                        copy(decoded, columns.get(index));
-                    }
-                }
-                rows.endRows(root.getRowCount());
+        PushbackInputStream streams = new PushbackInputStream(body, 8);
+        try (BufferAllocator allocator = new RootAllocator(new Counted(rows), MAX_MEMORY_BYTES)) {
+            for (int next = streams.read(); next >= 0; next = streams.read()) {
+                streams.unread(next);
+                readStream(streams, allocator, rows);
             }
         } catch (TidewaterException e) {
             throw e;
@@ -97,12 +82,42 @@ final class ArrowRows {
         }
     }
 
-    private static void copy(ValueVector vector, ColumnBuilder column) {
+    private static void readStream(PushbackInputStream body, BufferAllocator allocator, RowAssembler rows)
+            throws IOException {
+        try (ArrowStreamReader reader = new ArrowStreamReader(new BoundedMessages(body, allocator), allocator)) {
+            VectorSchemaRoot root = reader.getVectorSchemaRoot();
+            List<ColumnBuilder> columns = rows.columns(
+                    root.getSchema().getFields().stream().map(Field::getName).toList());
+            while (reader.loadNextBatch()) {
+                rows.requireRoom(root.getRowCount());
+                ValueVectorUtility.validate(root);
+                for (int index = 0; index < columns.size(); index++) {
+                    FieldVector vector = root.getVector(index);
+                    DictionaryEncoding encoding = vector.getField().getDictionary();
+                    rows.beginValue(columns.get(index));
+                    if (encoding == null) {
+                        copy(stored(vector), columns.get(index));
+                    } else {
+                        lookUp(
+                                (BaseIntVector) vector,
+                                stored(reader.lookup(encoding.getId()).getVector()),
+                                columns.get(index));
+                    }
+                }
+                rows.endRows(root.getRowCount());
+            }
+        }
+    }
+
+    private static ValueVector stored(ValueVector vector) {
         if (vector instanceof ExtensionTypeVector<?> extension) {
-            copy(extension.getUnderlyingVector(), column);
-            return;
+            return stored(extension.getUnderlyingVector());
         }
         verifyOffsets(vector);
+        return vector;
+    }
+
+    private static void copy(ValueVector vector, ColumnBuilder column) {
         int count = vector.getValueCount();
         if (count > 0
                 && vector.getNullCount() == 0
@@ -112,15 +127,33 @@ final class ArrowRows {
             return;
         }
         for (int row = 0; row < count; row++) {
-            try {
-                if (vector.isNull(row)) {
-                    column.addNull();
-                } else {
-                    copyValue(vector, row, column);
-                }
-            } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
-                throw BatchCheck.invalidValue(column.rowCount(), column.column(), String.valueOf(e.getMessage()));
+            add(vector, row, column);
+        }
+    }
+
+    /** Value by value, since a small dictionary can stand for far more than one write may hold. */
+    private static void lookUp(BaseIntVector indexes, ValueVector dictionary, ColumnBuilder column) {
+        for (int row = 0; row < indexes.getValueCount(); row++) {
+            if (indexes.isNull(row)) {
+                column.addNull();
+            } else {
+                add(
+                        dictionary,
+                        (int) Objects.checkIndex(indexes.getValueAsLong(row), dictionary.getValueCount()),
+                        column);
             }
+        }
+    }
+
+    private static void add(ValueVector vector, int row, ColumnBuilder column) {
+        try {
+            if (vector.isNull(row)) {
+                column.addNull();
+            } else {
+                copyValue(vector, row, column);
+            }
+        } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+            throw BatchCheck.invalidValue(column.rowCount(), column.column(), String.valueOf(e.getMessage()));
         }
     }
 
@@ -154,8 +187,9 @@ final class ArrowRows {
             case FloatingPointVector floating -> column.add(floating.getValueAsDouble(row));
             case DecimalVector decimal -> column.add(decimal.getObject(row));
             case DateDayVector days -> column.add(LocalDate.ofEpochDay(days.get(row)));
-            case DateMilliVector millis ->
-                column.add(LocalDate.ofEpochDay(Math.floorDiv(millis.get(row), 86_400_000L)));
+            case DateMilliVector millis
+            when millis.get(row) % DAY_MILLIS != 0 -> throw new IllegalArgumentException("the date has a time of day");
+            case DateMilliVector millis -> column.add(LocalDate.ofEpochDay(millis.get(row) / DAY_MILLIS));
             case TimeStampVector times -> column.add(Instant.EPOCH.plus(times.get(row), unitOf(times)));
             case FixedSizeBinaryVector fixed
             when kind == ColumnType.Kind.UUID && fixed.getByteWidth() == 16 -> {
@@ -163,6 +197,9 @@ final class ArrowRows {
                 column.add(new UUID(bytes.getLong(), bytes.getLong()));
             }
             case FixedSizeBinaryVector fixed -> column.add(fixed.get(row));
+            case VariableWidthFieldVector variable
+            when variable.getValueLength(row) > ColumnBatch.MAX_WRITE_BYTES ->
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "A value is larger than one write may be");
             case VariableWidthFieldVector variable
             when column.column().type().widthBytes() == 0 -> column.addBytes(MemorySegment.ofArray(variable.get(row)));
             case VariableWidthFieldVector variable -> {
@@ -184,16 +221,39 @@ final class ArrowRows {
         };
     }
 
+    /** Counts Arrow's buffers twice, since a value is copied on its way out of them. */
+    private static final class Counted implements AllocationListener {
+        private final RowAssembler rows;
+        private long heldBytes;
+
+        Counted(RowAssembler rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public void onPreAllocation(long size) {
+            if (size <= MAX_MEMORY_BYTES) {
+                rows.parserTakes(2 * (heldBytes + size));
+            }
+        }
+
+        @Override
+        public void onAllocation(long size) {
+            heldBytes += size;
+        }
+
+        @Override
+        public void onRelease(long size) {
+            heldBytes -= size;
+        }
+    }
+
     /** Arrow allocates whatever length a message claims for its header, so the claim is checked first. */
     private static final class BoundedMessages extends MessageChannelReader {
         private final PushbackInputStream body;
         private @Nullable ArrowBuf lastBuffer;
 
-        BoundedMessages(InputStream body, BufferAllocator allocator) {
-            this(new PushbackInputStream(body, 8), allocator);
-        }
-
-        private BoundedMessages(PushbackInputStream body, BufferAllocator allocator) {
+        BoundedMessages(PushbackInputStream body, BufferAllocator allocator) {
             super(new ReadChannel(Channels.newChannel(body)), allocator);
             this.body = body;
         }
@@ -215,13 +275,15 @@ final class ArrowRows {
             return message;
         }
 
-        /** The reader has let go of all that it knows by now. It forgets a buffer whose message it could not take apart. */
+        /**
+         * The reader has let go of all that it knows by now. It forgets a buffer whose message it could not take apart. The
+         * body stays open for the next stream.
+         */
         @Override
-        public void close() throws IOException {
+        public void close() {
             if (lastBuffer != null && lastBuffer.refCnt() > 0) {
                 lastBuffer.getReferenceManager().release(lastBuffer.refCnt());
             }
-            super.close();
         }
     }
 }

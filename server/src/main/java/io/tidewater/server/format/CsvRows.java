@@ -85,6 +85,10 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
         if (columns.isEmpty()) {
             header.add(new String(text, offset, length).strip());
+            if (header.size() > rows.columnCount()) {
+                // One of the names must be unknown or repeated, and this says which.
+                columns = rows.columns(header);
+            }
             return;
         }
         if (index >= columns.size()) {

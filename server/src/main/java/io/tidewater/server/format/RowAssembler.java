@@ -10,28 +10,73 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /** Collects the rows of one write under a table's schema, whatever their format, and words the errors. */
 public final class RowAssembler {
     private static final int ROWS_BETWEEN_SIZE_CHECKS = 64;
+    private static final int MAX_QUOTED_NAME = 200;
+
+    /** A parser holds a value as characters, of two bytes each, in pieces and then whole, and perhaps once more as a string. */
+    private static final int PARSER_BYTES_PER_BYTE = 6;
 
     private final Schema schema;
     private final BatchBuilder builder;
     private final Map<String, ColumnBuilder> byName = new HashMap<>();
+    private final LongConsumer memory;
     private int rows;
+    private long columnBytes;
+    private long parserBytes;
+    private long bytesSinceValue;
 
     public RowAssembler(Schema schema) {
+        this(schema, _ -> {});
+    }
+
+    /** Before the columns or their parser grow, {@code memory} is told what they will take in all. It refuses by throwing. */
+    public RowAssembler(Schema schema, LongConsumer memory) {
         this.schema = schema;
-        this.builder = new BatchBuilder(schema.columns());
+        this.memory = memory;
+        this.builder = BatchBuilder.forWrite(schema.columns(), bytes -> {
+            columnBytes = bytes;
+            memory.accept(columnBytes + parserBytes);
+        });
         for (int index = 0; index < builder.columnCount(); index++) {
             byName.put(builder.column(index).column().name(), builder.column(index));
         }
+    }
+
+    /** The same text, for a parser that keeps what it has read until the next value or row. */
+    InputStream countingParser(InputStream text) {
+        return new FilterInputStream(text) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                int count = super.read(buffer, offset, length);
+                bytesSinceValue += Math.max(0, count);
+                parserTakes(PARSER_BYTES_PER_BYTE * bytesSinceValue);
+                return count;
+            }
+        };
+    }
+
+    void parserTakes(long bytes) {
+        if (bytes > parserBytes) {
+            parserBytes = bytes;
+            memory.accept(columnBytes + parserBytes);
+        }
+    }
+
+    int columnCount() {
+        return builder.columnCount();
     }
 
     /** The column of this name, in any letter case. */
@@ -41,7 +86,7 @@ public final class RowAssembler {
             Column found = schema.find(name)
                     .orElseThrow(() -> invalidRow("column %s: the table has no such column; it has %s"
                             .formatted(
-                                    name,
+                                    name.length() > MAX_QUOTED_NAME ? name.substring(0, MAX_QUOTED_NAME) + "..." : name,
                                     schema.columns().stream()
                                             .limit(30)
                                             .map(Column::name)
@@ -64,6 +109,7 @@ public final class RowAssembler {
 
     /** Makes the column ready for this row's value. Rows that left it out are null. */
     public void beginValue(ColumnBuilder column) {
+        bytesSinceValue = 0;
         if (column.rowCount() > rows) {
             throw invalidValue(column, "it is given twice");
         }
@@ -85,6 +131,7 @@ public final class RowAssembler {
     }
 
     public void endRows(int count) {
+        bytesSinceValue = 0;
         rows += count;
         if (count > 1 || rows % ROWS_BETWEEN_SIZE_CHECKS == 0) {
             requireRoom(0);

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** The formats of a write's body and of a query's result. */
 public enum RowFormat {
@@ -36,12 +37,12 @@ public enum RowFormat {
         return this == CSV ? mediaType + "; charset=utf-8" : mediaType;
     }
 
-    /** Reads a whole body into one batch, or fails with the first bad row. */
-    public ColumnBatch read(InputStream body, Schema schema) throws IOException {
-        RowAssembler rows = new RowAssembler(schema);
+    /** Reads a whole body into one batch, or fails with the first bad row. See {@link RowAssembler} for {@code memory}. */
+    public ColumnBatch read(InputStream body, Schema schema, LongConsumer memory) throws IOException {
+        RowAssembler rows = new RowAssembler(schema, memory);
         switch (this) {
-            case JSON -> JsonRows.read(body, rows);
-            case CSV -> CsvRows.read(body, rows);
+            case JSON -> JsonRows.read(rows.countingParser(body), rows);
+            case CSV -> CsvRows.read(rows.countingParser(body), rows);
             case ARROW -> ArrowRows.read(body, rows);
         }
         return rows.finish();

@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final int MAX_JSON_BYTES = 16 << 20;
+    private static final int MAX_JSON_TOKENS = 500_000;
+    private static final int HEAP_PER_TOKEN = 100;
+
+    /** While it is parsed, text is held as characters in pieces, then whole, and then as a string. */
+    private static final int HEAP_PER_BYTE = 6;
 
     private static final Pattern WHOLE = Pattern.compile("\\d{1,19}");
 
@@ -45,19 +51,44 @@ public final class Arguments {
 
     /** The body's fields, over any in the query string. */
     public static Arguments ofBody(Exchange exchange, String... allowed) throws IOException {
-        byte[] bytes = exchange.body().readNBytes(exchange.hasSmallBody() ? exchange.bodyBytes() : MAX_JSON_BYTES + 1);
-        if (bytes.length > MAX_JSON_BYTES) {
-            throw new TidewaterException(
-                    ErrorCode.TOO_LARGE, "This request's body has at most %,d bytes".formatted(MAX_JSON_BYTES));
-        }
         try {
-            if (Json.MAPPER.readTree(bytes) instanceof ObjectNode body) {
+            JsonNode tree = exchange.hasSmallBody()
+                    ? Json.MAPPER.readTree(exchange.body().readNBytes(exchange.bodyBytes()))
+                    : readLarge(exchange);
+            if (tree instanceof ObjectNode body) {
                 return new Arguments(queryOf(exchange).setAll(body), List.of(allowed));
             }
             throw invalid("The body must be a JSON object");
         } catch (JsonProcessingException e) {
             throw invalid("The body is not valid JSON: " + e.getOriginalMessage());
         }
+    }
+
+    /** It is measured first, so that it waits its turn for the heap that it will take. */
+    private static JsonNode readLarge(Exchange exchange) throws IOException {
+        long bytes = exchange.body().skip(MAX_JSON_BYTES + 1);
+        if (bytes > MAX_JSON_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE, "This request's body has at most %,d bytes".formatted(MAX_JSON_BYTES));
+        }
+        long tokens = 0;
+        try (JsonParser parser = Json.MAPPER.createParser(exchange.body())) {
+            while (parser.nextToken() != null) {
+                if (++tokens > MAX_JSON_TOKENS) {
+                    throw new TidewaterException(
+                            ErrorCode.TOO_LARGE,
+                            "This request's body has at most %,d JSON tokens".formatted(MAX_JSON_TOKENS));
+                }
+            }
+        }
+        long peakBytes = HEAP_PER_BYTE * bytes + HEAP_PER_TOKEN * tokens;
+        exchange.memory().fit(Deadline.afterMillis(DEFAULT_TIMEOUT_MILLIS), () -> {
+            exchange.memory().growTo(peakBytes);
+            return peakBytes;
+        });
+        JsonNode tree = Json.MAPPER.readTree(exchange.body());
+        exchange.memory().shrinkTo(2 * bytes + HEAP_PER_TOKEN * tokens);
+        return tree;
     }
 
     public boolean has(String name) {

@@ -2,7 +2,6 @@ package io.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,7 +22,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.Doorway;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,9 +36,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer. The connection's thread fills it, and then one handler's thread owns it. */
@@ -47,28 +47,27 @@ public final class Exchange {
     /** A body up to this size is parsed on the connection's thread. */
     private static final int SMALL_BODY_BYTES = 16 << 10;
 
-    /** A client that reads nothing for this long loses its answer. */
-    private static final long MAX_WRITE_PAUSE_SECONDS = 60;
-
     private final Channel channel;
     private final HttpRequest request;
     private final QueryStringDecoder uri;
-    private final Semaphore bodyBudget;
-    private final CompositeByteBuf body = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    private final ClientBuffers buffers;
+    private final RequestMemory memory;
     private final HttpHeaders answerHeaders = new DefaultHttpHeaders().set("x-content-type-options", "nosniff");
     private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
 
+    private ByteBuf body = Unpooled.EMPTY_BUFFER;
     private Access access = (_, _) -> false;
     private @Nullable TidewaterException refusal;
     private @Nullable List<String> path;
     private boolean keepAlive;
     private boolean streaming;
 
-    Exchange(Channel channel, HttpRequest request, Semaphore bodyBudget) {
+    Exchange(Channel channel, HttpRequest request, ClientBuffers buffers, RequestMemory memory) {
         this.channel = channel;
         this.request = request;
         this.uri = new QueryStringDecoder(request.uri());
-        this.bodyBudget = bodyBudget;
+        this.buffers = buffers;
+        this.memory = memory;
         this.keepAlive = HttpUtil.isKeepAlive(request);
     }
 
@@ -102,6 +101,11 @@ public final class Exchange {
         return access;
     }
 
+    /** For what is decoded from the body. It is given back once the request is answered. */
+    public RequestMemory memory() {
+        return memory;
+    }
+
     public int bodyBytes() {
         return body.readableBytes();
     }
@@ -112,10 +116,11 @@ public final class Exchange {
         return switch (encoding.toLowerCase(Locale.ROOT)) {
             case "identity" -> raw;
             case "gzip" ->
-                new GZIPInputStream(raw, 1 << 16) {
+                // The JDK's reader would take a damaged member for the end of the body.
+                new GzipCompressorInputStream(raw, true) {
                     @Override
                     public int read(byte[] buffer, int offset, int length) throws IOException {
-                        if (inf.getBytesWritten() > 4L * HttpConnection.MAX_BODY_BYTES) {
+                        if (getBytesRead() > 4L * HttpConnection.MAX_BODY_BYTES) {
                             throw new TidewaterException(
                                     ErrorCode.TOO_LARGE, "The body is too large once unpacked; split it");
                         }
@@ -163,6 +168,7 @@ public final class Exchange {
         }
         channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(lastWords)))
                 .awaitUninterruptibly(1, TimeUnit.SECONDS);
+        keepAlive = false;
         channel.close();
     }
 
@@ -204,6 +210,10 @@ public final class Exchange {
         }
     }
 
+    boolean keepsAlive() {
+        return keepAlive;
+    }
+
     void closeAfterAnswer() {
         keepAlive = false;
     }
@@ -212,18 +222,29 @@ public final class Exchange {
         if (refusal != null) {
             return;
         }
-        if (bodyBudget.tryAcquire(content.readableBytes())) {
-            body.addComponent(true, content.retain());
-        } else {
+        int bytes = body.readableBytes() + content.readableBytes();
+        if (!buffers.resize(body.readableBytes(), bytes)) {
             refuse(new TidewaterException(ErrorCode.OVERLOADED, "This node has too many request bodies in memory"));
+        } else if (content.isReadable()) {
+            // A copy, since each piece of a body that comes in many small ones would keep a whole buffer.
+            if (!body.isReadable()) {
+                body = HttpUtil.getContentLength(request, -1L) == bytes && bytes <= SMALL_BODY_BYTES
+                        ? Unpooled.buffer(bytes)
+                        : channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE);
+            }
+            body.writeBytes(content);
         }
     }
 
-    void releaseBody() {
-        if (body.refCnt() > 0) {
-            bodyBudget.release(body.readableBytes());
-            body.release();
-        }
+    void release() {
+        releaseBody();
+        memory.close();
+    }
+
+    private void releaseBody() {
+        buffers.resize(body.readableBytes(), 0);
+        body.release();
+        body = Unpooled.EMPTY_BUFFER;
     }
 
     void abandon() {
@@ -261,9 +282,11 @@ public final class Exchange {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            pending.write(bytes, offset, length);
-            if (pending.size() >= CHUNK_BYTES) {
-                push();
+            for (int done = 0; done < length; done += CHUNK_BYTES) {
+                pending.write(bytes, offset + done, Math.min(CHUNK_BYTES, length - done));
+                if (pending.size() >= CHUNK_BYTES) {
+                    push();
+                }
             }
         }
 
@@ -277,8 +300,9 @@ public final class Exchange {
                 channel.write(withHeaders(head, contentType));
             }
             if (lastWrite != null
-                    && !(lastWrite.awaitUninterruptibly(MAX_WRITE_PAUSE_SECONDS, TimeUnit.SECONDS)
+                    && !(lastWrite.awaitUninterruptibly(buffers.readerPauseMillis(), TimeUnit.MILLISECONDS)
                             && lastWrite.isSuccess())) {
+                channel.close();
                 throw new IOException("The client has stopped reading");
             }
             lastWrite = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(pending.toByteArray())));

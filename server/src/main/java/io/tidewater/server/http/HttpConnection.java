@@ -1,5 +1,7 @@
 package io.tidewater.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -8,59 +10,61 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import java.util.ArrayDeque;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import io.tidewater.core.wire.Arrival;
+import io.tidewater.core.wire.ClientBuffers;
+import io.tidewater.spi.node.MemoryPool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP connection: gathers each request's body within the node's budget, and has the requests answered one at a
- * time, in order. A body that is refused is still read to its end, so that the client hears why.
+ * One HTTP connection. It takes one request at a time: it gathers the body within the node's budget, has it answered, and looks
+ * at the next only once the client keeps up with the answers. A body that is refused is still read to its end, so that the client
+ * hears why.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_BODY_BYTES = 64 << 20;
-    private static final int MAX_PIPELINED_REQUESTS = 16;
-    /** A client that stops in the middle of a body must not keep its share of the budget. */
-    private static final long MAX_BODY_PAUSE_SECONDS = 30;
+
+    /** Reading goes on this far behind an open request, which notices a client that leaves. */
+    private static final int READ_AHEAD_BYTES = 16 << 10;
 
     private final HttpRoutes routes;
-    private final Semaphore bodyBudget;
-    private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
+    private final ClientBuffers buffers;
+    private final MemoryPool pool;
+    private final Arrival arrival;
+    private final Decoder decoder = new Decoder();
 
     private @Nullable Exchange arriving;
+    private @Nullable Exchange open;
+    private boolean answered;
     private long receivedBytes;
 
-    private HttpConnection(HttpRoutes routes, Semaphore bodyBudget) {
+    private HttpConnection(HttpRoutes routes, ClientBuffers buffers, MemoryPool pool, Arrival arrival) {
         this.routes = routes;
-        this.bodyBudget = bodyBudget;
+        this.buffers = buffers;
+        this.pool = pool;
+        this.arrival = arrival;
     }
 
-    static void attach(Channel channel, HttpRoutes routes, Semaphore bodyBudget) {
-        HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(16 << 10)
-                .setMaxHeaderSize(32 << 10)
-                .setMaxChunkSize(1 << 20);
-        channel.pipeline()
-                .addLast(
-                        new IdleStateHandler(MAX_BODY_PAUSE_SECONDS, 0, 0, TimeUnit.SECONDS),
-                        new HttpServerCodec(limits),
-                        new HttpConnection(routes, bodyBudget));
+    static void attach(Channel channel, HttpRoutes routes, ClientBuffers buffers, MemoryPool pool) {
+        HttpConnection connection = new HttpConnection(routes, buffers, pool, buffers.watch(channel));
+        channel.pipeline().addLast(connection.decoder, connection.new Encoder(), connection);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         if (message instanceof HttpRequest request) {
-            arriving = new Exchange(context.channel(), request, bodyBudget);
+            arriving = new Exchange(context.channel(), request, buffers, pool.forGrowingRequest());
             receivedBytes = 0;
+            arrival.begin();
             if (message.decoderResult().isSuccess()) {
                 begin(context, request, arriving);
             }
@@ -77,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             dispatch(context, exchange);
         } else if (message instanceof HttpContent content) {
             receivedBytes += content.content().readableBytes();
+            arrival.add(content.content().readableBytes());
             if (receivedBytes > MAX_BODY_BYTES) {
                 exchange.refuse(tooLarge());
             }
@@ -98,58 +103,46 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange.isRefused()) {
             exchange.closeAfterAnswer();
             dispatch(context, exchange);
-        } else if (queue.isEmpty()) {
+        } else {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
     private void dispatch(ChannelHandlerContext context, Exchange exchange) {
         arriving = null;
-        queue.add(exchange);
-        context.channel().config().setAutoRead(queue.size() < MAX_PIPELINED_REQUESTS);
-        if (queue.size() == 1) {
-            answerNext(context);
-        }
-    }
-
-    private void answerNext(ChannelHandlerContext context) {
-        Exchange exchange = queue.peek();
-        if (exchange == null) {
-            return;
-        }
+        arrival.end();
+        open = exchange;
         routes.answer(exchange, () -> {
-            exchange.releaseBody();
+            exchange.release();
             exchange.onConnectionThread(() -> {
-                // A long run of requests that are answered at once must not deepen the stack.
-                if (queue.size() > 1) {
-                    context.executor().execute(() -> moveOn(context));
-                } else {
-                    moveOn(context);
-                }
+                answered = true;
+                moveOn(context);
             });
         });
     }
 
     private void moveOn(ChannelHandlerContext context) {
-        queue.remove();
-        context.channel().config().setAutoRead(true);
-        answerNext(context);
+        if (open != null && answered && open.keepsAlive() && context.channel().isWritable()) {
+            open = null;
+            answered = false;
+            decoder.resume(context);
+        }
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && arriving != null && queue.isEmpty()) {
-            context.close();
-        }
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        moveOn(context);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (arriving != null) {
-            arriving.releaseBody();
+            arriving.release();
             arriving = null;
         }
-        queue.forEach(Exchange::abandon);
+        if (open != null && !answered) {
+            open.abandon();
+        }
     }
 
     @Override
@@ -160,5 +153,62 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static TidewaterException tooLarge() {
         return new TidewaterException(
                 ErrorCode.TOO_LARGE, "A body has at most %,d bytes; split it".formatted(MAX_BODY_BYTES));
+    }
+
+    /** Leaves what follows an open request as bytes. */
+    private final class Decoder extends HttpRequestDecoder {
+        private boolean holding;
+
+        Decoder() {
+            super(new HttpDecoderConfig()
+                    .setMaxInitialLineLength(16 << 10)
+                    .setMaxHeaderSize(32 << 10)
+                    .setMaxChunkSize(1 << 20));
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) throws Exception {
+            if (open == null) {
+                super.decode(context, bytes, out);
+            } else {
+                holding = true;
+                context.channel().config().setAutoRead(bytes.readableBytes() < READ_AHEAD_BYTES);
+            }
+        }
+
+        /** A decoder that has passed nothing on would ask for more to be read. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            if (context.channel().config().isAutoRead()) {
+                super.channelReadComplete(context);
+            }
+        }
+
+        void resume(ChannelHandlerContext connection) {
+            if (!holding) {
+                return;
+            }
+            holding = false;
+            connection.executor().execute(() -> {
+                if (!connection.channel().isActive()) {
+                    return;
+                }
+                try {
+                    channelRead(connection.pipeline().context(this), Unpooled.EMPTY_BUFFER);
+                } catch (Exception _) {
+                    connection.close();
+                }
+                if (!holding) {
+                    connection.channel().config().setAutoRead(true);
+                }
+            });
+        }
+    }
+
+    private final class Encoder extends HttpResponseEncoder {
+        @Override
+        protected boolean isContentAlwaysEmpty(HttpResponse response) {
+            return (open != null && open.method().equals("HEAD")) || super.isContentAlwaysEmpty(response);
+        }
     }
 }

@@ -9,10 +9,12 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Gatekeeper;
 import io.tidewater.server.service.Refusals;
+import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,12 +117,12 @@ public final class HttpRoutes {
         complete = true;
     }
 
-    /** Serves on the address. Request bodies in memory never take more than the budget. */
-    public Channel listen(Network network, InetSocketAddress address, Doorway doorway, long bodyBudgetBytes) {
-        Semaphore budget = new Semaphore(Math.clamp(bodyBudgetBytes, HttpConnection.MAX_BODY_BYTES, Integer.MAX_VALUE));
+    /** Serves on the address. Bodies and answers count against the buffers, and what is decoded from them against the pool. */
+    public Channel listen(
+            Network network, InetSocketAddress address, Doorway doorway, ClientBuffers buffers, MemoryPool pool) {
         return network.listen(address, channel -> {
             doorway.enter(channel);
-            HttpConnection.attach(channel, this, budget);
+            HttpConnection.attach(channel, this, buffers, pool);
         });
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.server.postgres.session.Runner;
 import io.tidewater.server.postgres.session.Session;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.statement.StatementParser;
+import io.tidewater.server.postgres.types.ArrayParameters;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.server.postgres.wire.Allowance;
@@ -153,11 +154,14 @@ final class Conversation {
         message.end();
         boolean[] binary = RowEncoder.spread(formats, values.size());
         List<@Nullable Object> parameters = new ArrayList<>();
+        long elements = 0;
         for (Optional<ByteBuffer> value : values) {
             int index = parameters.size();
             parameters.add(value.map(bytes -> Parameters.read(
                             bytes, binary[index], prepared.declaredOid(index), () -> inferredOid(prepared, index)))
                     .orElse(null));
+            elements += parameters.getLast() instanceof List<?> array ? array.size() : 0;
+            ArrayParameters.requireFew(elements);
         }
         session.portals()
                 .put(name, new Portal(prepared, parameters, resultFormats), memory.another(), message.sizeBytes());

@@ -9,9 +9,11 @@ import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.service.Stalls;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.task.Threads;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,7 +34,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -64,17 +65,27 @@ public final class PostgresServer implements AutoCloseable {
     /** Room for one COPY of the largest size beside the message that carries it, however small the node is. */
     private static final long MIN_BUDGET_BYTES = 160L << 20;
 
+    /** How often a silent client is looked at. */
+    private static final int CHECK_MILLIS = 500;
+
+    private record Client(Socket socket, Session session, MessageReader in, MessageWriter out, Allowance memory) {}
+
     private final Services services;
     private final Keys keys;
     private final Supplier<Optional<SSLContext>> tls;
     private final long statementMillis;
     private final Semaphore places;
-    private final AtomicLong freeBytes;
+    private final long pauseMillis;
+    private final Allowance.Budget budget;
     private final ServerSocket listener;
     private final SecureRandom random = new SecureRandom();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final SequencedSet<Socket> loggingIn = new LinkedHashSet<>();
-    private final Map<Long, Session> byCancelKey = new ConcurrentHashMap<>();
+    private final Map<Long, Client> byCancelKey = new ConcurrentHashMap<>();
+    private final Threads watcher = Threads.platform("postgres-stalls", 1);
+
+    /** Only the watcher uses it. */
+    private long seenRefusals;
 
     /** While {@code tls} gives a context, clients must use it. */
     public PostgresServer(
@@ -88,7 +99,8 @@ public final class PostgresServer implements AutoCloseable {
         this.tls = tls;
         statementMillis = node.settings().get(STATEMENT_MILLIS);
         places = new Semaphore(node.settings().get(MAX_CONNECTIONS));
-        freeBytes = new AtomicLong(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
+        pauseMillis = node.settings().get(Stalls.TIMEOUT);
+        budget = new Allowance.Budget(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
         try {
             listener = new ServerSocket(address.getPort(), MAX_LOGGING_IN, address.getAddress());
         } catch (IOException e) {
@@ -96,6 +108,12 @@ public final class PostgresServer implements AutoCloseable {
                     new IOException("Cannot listen on %s: %s".formatted(address, e.getMessage()), e));
         }
         node.metrics().gauge("postgres_connections", "PostgreSQL clients that are logged in", byCancelKey::size);
+        node.metrics()
+                .gauge(
+                        "postgres_memory_bytes",
+                        "PostgreSQL messages, prepared statements and rows of COPY and blocks",
+                        budget::usedBytes);
+        node.background().repeat("Dropping stalled PostgreSQL clients", watcher, CHECK_MILLIS, this::dropStalled);
         Thread.ofPlatform().name("postgres-listener").daemon().start(this::acceptAll);
     }
 
@@ -107,7 +125,25 @@ public final class PostgresServer implements AutoCloseable {
     public void close() {
         closeQuietly(listener);
         sockets.forEach(PostgresServer::closeQuietly);
-        byCancelKey.values().forEach(Session::cancel);
+        byCancelKey.values().forEach(client -> client.session().cancel());
+        watcher.close();
+    }
+
+    /** A client may sit on an open block, or read slowly, for as long as nobody else lacks the memory that it holds. */
+    private void dropStalled() {
+        long refusals = budget.refusals();
+        boolean wanted = refusals > seenRefusals;
+        seenRefusals = refusals;
+        for (Client client : byCancelKey.values()) {
+            long blockedMillis = client.out().blockedMillis();
+            boolean hoards = client.memory().connectionHoldsMuch()
+                    && Math.max(blockedMillis, client.in().idleMillis()) >= pauseMillis;
+            if ((wanted && hoards)
+                    || blockedMillis
+                            >= Math.max(2 * pauseMillis, client.session().timeoutMillis())) {
+                closeQuietly(client.socket());
+            }
+        }
     }
 
     private void acceptAll() {
@@ -144,7 +180,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private void serve(Socket plain) {
         try (plain;
-                Allowance memory = new Allowance(freeBytes)) {
+                Allowance memory = new Allowance(budget)) {
             plain.setTcpNoDelay(true);
             plain.setKeepAlive(true);
             greet(plain, memory);
@@ -161,28 +197,30 @@ public final class PostgresServer implements AutoCloseable {
         Socket socket = plain;
         try {
             // Nothing is read ahead, since bytes that came before the handshake must not pass for encrypted ones.
-            Message first = new MessageReader(socket.getInputStream(), memory).startup();
+            Message first = new MessageReader(socket.getInputStream(), memory, LOGIN_MILLIS).startup();
             int code = first.integer();
             while (!(socket instanceof SSLSocket) && (code == TLS_REQUEST || code == GSS_REQUEST)) {
                 boolean agreed = code == TLS_REQUEST && context.isPresent();
                 plain.getOutputStream().write(agreed ? 'S' : 'N');
                 socket = agreed ? context.get().getSocketFactory().createSocket(plain, null, true) : plain;
-                first = new MessageReader(socket.getInputStream(), memory).startup();
+                first = new MessageReader(socket.getInputStream(), memory, LOGIN_MILLIS).startup();
                 code = first.integer();
             }
             if (code == CANCEL_REQUEST) {
                 long key = (long) first.integer() << 32 | Integer.toUnsignedLong(first.integer());
-                Optional.ofNullable(byCancelKey.get(key)).ifPresent(Session::cancel);
+                Optional.ofNullable(byCancelKey.get(key))
+                        .ifPresent(client -> client.session().cancel());
                 return;
             }
             if (context.isPresent() && !(socket instanceof SSLSocket)) {
                 throw SqlState.INVALID_AUTHORIZATION.error("This cluster needs TLS; connect with sslmode=verify-full");
             }
-            MessageReader in = new MessageReader(new BufferedInputStream(socket.getInputStream()), memory);
+            MessageReader in = new MessageReader(new BufferedInputStream(socket.getInputStream()), memory, pauseMillis);
             MessageWriter out = new MessageWriter(socket.getOutputStream());
             Login login = Login.perform(code, first, keys, in, out);
             endLogin(plain);
-            converse(login, in, out, memory);
+            socket.setSoTimeout(CHECK_MILLIS);
+            converse(plain, login, in, out, memory);
         } catch (PostgresException e) {
             new MessageWriter(socket.getOutputStream()).fatal(e);
         } catch (ProtocolException e) {
@@ -191,7 +229,8 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private void converse(Login login, MessageReader in, MessageWriter out, Allowance memory) throws IOException {
+    private void converse(Socket plain, Login login, MessageReader in, MessageWriter out, Allowance memory)
+            throws IOException {
         if (!places.tryAcquire()) {
             throw SqlState.TOO_MANY_CONNECTIONS.error(
                     "This node has all the connections that %s allows".formatted(MAX_CONNECTIONS.key()));
@@ -199,7 +238,7 @@ public final class PostgresServer implements AutoCloseable {
         // Its first half is shown as a process ID, which is positive.
         long cancelKey = random.nextLong() >>> 1;
         try (Session session = new Session(services, login.access(), login.settings(), statementMillis, memory)) {
-            byCancelKey.put(cancelKey, session);
+            byCancelKey.put(cancelKey, new Client(plain, session, in, out, memory));
             out.send('K', body -> body.writeLong(cancelKey));
             new Conversation(session, in, out, memory).run();
         } finally {

@@ -63,6 +63,11 @@ public final class Workers implements AutoCloseable {
         return Deadline.awaitWithoutLimit(query(work));
     }
 
+    /** It throws OVERLOADED when all of its threads are busy. */
+    public Executor statements() {
+        return statements;
+    }
+
     public Executor decoders() {
         return decoders;
     }

@@ -20,20 +20,37 @@ import io.tidewater.spi.sql.QueryResult;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.Dictionary;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,7 +110,7 @@ class RowFormatTest {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         format.write(result(EVERY_TYPE, rows, null), out);
 
-        ColumnBatch read = format.read(new ByteArrayInputStream(out.toByteArray()), EVERY_TYPE);
+        ColumnBatch read = format.read(new ByteArrayInputStream(out.toByteArray()), EVERY_TYPE, _ -> {});
 
         BatchCheck.verify(read, EVERY_TYPE);
         assertThat(bytesOf(read)).isEqualTo(bytesOf(rows));
@@ -155,7 +172,7 @@ class RowFormatTest {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         RowFormat.CSV.write(result(schema, rows, null), out);
 
-        assertThat(bytesOf(RowFormat.CSV.read(new ByteArrayInputStream(out.toByteArray()), schema)))
+        assertThat(bytesOf(RowFormat.CSV.read(new ByteArrayInputStream(out.toByteArray()), schema, _ -> {})))
                 .isEqualTo(bytesOf(rows));
     }
 
@@ -210,7 +227,8 @@ class RowFormatTest {
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             try {
                 BatchCheck.verify(
-                        RowFormat.ARROW.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT), NUMBER_AND_TEXT);
+                        RowFormat.ARROW.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT, _ -> {}),
+                        NUMBER_AND_TEXT);
             } catch (TidewaterException e) {
                 assertThat(e.code()).isIn(ErrorCode.INVALID_REQUEST, ErrorCode.INVALID_ROW, ErrorCode.TOO_LARGE);
                 assertThat(Stream.iterate((Throwable) e, Objects::nonNull, Throwable::getCause))
@@ -221,6 +239,107 @@ class RowFormatTest {
             }
         }
         assertThat(refused).isPositive();
+    }
+
+    @Test
+    void arrowStreamsMayFollowEachOtherAndNothingElseMay() throws IOException {
+        Schema onlyNumber = schema(ColumnType.BIGINT);
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        body.write(arrow(onlyNumber, 1L));
+        body.write(arrow(NUMBER_AND_TEXT, 2L, "two"));
+        body.write(arrow(onlyNumber, 3L));
+
+        assertThat(bytesOf(readArrow(body.toByteArray(), NUMBER_AND_TEXT)))
+                .isEqualTo(bytesOf(read(RowFormat.CSV, "c0,c1\n1,\n2,two\n3,")));
+        for (int extra : new int[] {1, 8, 20}) {
+            ByteArrayOutputStream longer = new ByteArrayOutputStream();
+            body.writeTo(longer);
+            longer.write(arrow(onlyNumber, 4L), 0, extra);
+            assertThatThrownBy(() -> readArrow(longer.toByteArray(), NUMBER_AND_TEXT))
+                    .hasMessageContaining("not an uncompressed Arrow IPC stream");
+        }
+    }
+
+    @Test
+    void anArrowNumberIsStoredExactlyOrRefused() throws IOException {
+        byte[] large = arrow(schema(ColumnType.DOUBLE), 1e18 + 256);
+        assertThat(readArrow(large, schema(ColumnType.BIGINT)).column(0).longAt(0))
+                .isEqualTo(1000000000000000256L);
+        assertThat(readArrow(large, schema(ColumnType.decimal(38, 0))).column(0).decimalAt(0))
+                .isEqualTo("1000000000000000256");
+        byte[] tenth = arrow(schema(ColumnType.DOUBLE), 0.1);
+        assertThat(readArrow(tenth, schema(ColumnType.REAL)).column(0).floatAt(0))
+                .isEqualTo(0.1f);
+        assertThat(readArrow(tenth, schema(ColumnType.decimal(4, 2))).column(0).decimalAt(0))
+                .isEqualTo("0.10");
+
+        assertThatThrownBy(() -> readArrow(arrow(schema(ColumnType.DOUBLE), 1e-60), schema(ColumnType.REAL)))
+                .hasMessageContaining("does not fit in REAL");
+        for (long inexact : new long[] {(1L << 53) + 1, Long.MAX_VALUE}) {
+            assertThatThrownBy(() -> readArrow(arrow(schema(ColumnType.BIGINT), inexact), schema(ColumnType.DOUBLE)))
+                    .hasMessageContaining("does not fit in DOUBLE");
+        }
+    }
+
+    @Test
+    void aHugeintOfThirtyNineDigitsReachesArrow() throws IOException {
+        Schema schema = schema(ColumnType.decimal(38, 0));
+        BatchBuilder rows = new BatchBuilder(schema.columns());
+        rows.column(0).addInt128(Long.MAX_VALUE, -1);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        RowFormat.ARROW.write(result(schema, rows.build(), null), out);
+
+        try (RootAllocator allocator = new RootAllocator();
+                ArrowStreamReader reader =
+                        new ArrowStreamReader(new ByteArrayInputStream(out.toByteArray()), allocator)) {
+            reader.loadNextBatch();
+            assertThat(reader.getVectorSchemaRoot().getVector(0).getObject(0))
+                    .isEqualTo(new BigDecimal(BigInteger.TWO.pow(127).subtract(BigInteger.ONE)));
+        }
+    }
+
+    @Test
+    void aSmallBodyIsRefusedBeforeItHasExpanded() throws IOException {
+        Schema schema = schema(Collections.nCopies(8, ColumnType.TEXT).toArray(ColumnType[]::new));
+        AtomicLong most = new AtomicLong();
+
+        assertThat(readArrow(withDictionary(schema, 2), schema).column(7).textAt(1))
+                .hasSize(100_000);
+        assertThatThrownBy(() -> RowFormat.ARROW.read(
+                        new ByteArrayInputStream(withDictionary(schema, 300)),
+                        schema,
+                        bytes -> most.accumulateAndGet(bytes, Math::max)))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+        assertThat(most.get()).isBetween(32L << 20, 100L << 20);
+    }
+
+    @Test
+    void aCsvHeaderIsRefusedOnceItHasTooManyNames() {
+        InputStream commas = new ByteArrayInputStream(",1".repeat(4_000_000).getBytes(UTF_8));
+
+        assertThatThrownBy(() -> RowFormat.CSV.read(
+                        new SequenceInputStream(new ByteArrayInputStream("c0".getBytes(UTF_8)), commas),
+                        NUMBER_AND_TEXT,
+                        _ -> {}))
+                .hasMessageContaining("column 1: the table has no such column");
+        assertThat(commas).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            JSON | {"c1":"%s"}
+            CSV  | c1\\n%s
+            """)
+    void aParsersOwnCopiesOfAValueAreCounted(RowFormat format, String body) throws IOException {
+        AtomicLong most = new AtomicLong();
+        String text = "é🌊".repeat(200_000);
+        byte[] bytes = body.replace("\\n", "\n").formatted(text).getBytes(UTF_8);
+
+        ColumnBatch batch = format.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT, most::set);
+
+        assertThat(batch.column(0).textAt(0)).isEqualTo(text);
+        assertThat(most.get()).isGreaterThan(6L * bytes.length);
     }
 
     @Test
@@ -238,7 +357,43 @@ class RowFormatTest {
     }
 
     private static ColumnBatch read(RowFormat format, String body) throws IOException {
-        return format.read(new ByteArrayInputStream(body.getBytes(UTF_8)), NUMBER_AND_TEXT);
+        return format.read(new ByteArrayInputStream(body.getBytes(UTF_8)), NUMBER_AND_TEXT, _ -> {});
+    }
+
+    private static ColumnBatch readArrow(byte[] body, Schema schema) throws IOException {
+        return RowFormat.ARROW.read(new ByteArrayInputStream(body), schema, _ -> {});
+    }
+
+    private static byte[] arrow(Schema schema, Object... row) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        RowFormat.ARROW.write(
+                result(schema, new BatchBuilder(schema.columns()).addRow(row).build(), null), out);
+        return out.toByteArray();
+    }
+
+    /** Every value is the one text of a dictionary. */
+    private static byte[] withDictionary(Schema schema, int rows) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        DictionaryEncoding encoding = new DictionaryEncoding(1, false, null);
+        try (RootAllocator allocator = new RootAllocator();
+                VarCharVector texts = new VarCharVector("texts", allocator)) {
+            texts.setSafe(0, "x".repeat(100_000).getBytes(UTF_8));
+            texts.setValueCount(1);
+            List<FieldVector> vectors = new ArrayList<>();
+            for (Column column : schema.columns()) {
+                IntVector indexes =
+                        new IntVector(column.name(), new FieldType(true, encoding.getIndexType(), encoding), allocator);
+                IntStream.range(0, rows).forEach(row -> indexes.setSafe(row, 0));
+                indexes.setValueCount(rows);
+                vectors.add(indexes);
+            }
+            try (VectorSchemaRoot root = new VectorSchemaRoot(vectors);
+                    ArrowStreamWriter writer = new ArrowStreamWriter(
+                            root, new DictionaryProvider.MapDictionaryProvider(new Dictionary(texts, encoding)), out)) {
+                writer.writeBatch();
+            }
+        }
+        return out.toByteArray();
     }
 
     private static byte[] bytesOf(ColumnBatch batch) {

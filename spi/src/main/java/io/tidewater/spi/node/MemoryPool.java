@@ -6,6 +6,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class MemoryPool {
     private final long capacityBytes;
     private final Side background = new Side();
     private final Side requests = new Side();
+    private final AtomicLong smallRequestBytes = new AtomicLong();
 
     /** Guarded by the pool. */
     private static final class Side {
@@ -113,6 +115,16 @@ public final class MemoryPool {
     /** Waits for room, in turn, and fails with {@link ErrorCode#OVERLOADED} at the deadline. */
     public Reservation forRequest(long bytes, Deadline deadline) {
         return await(requests, requests.waiting, bytes, deadline);
+    }
+
+    /** Starts empty. */
+    public RequestMemory forGrowingRequest() {
+        return new RequestMemory(this, smallRequestBytes);
+    }
+
+    /** What small requests hold beside the reservations. */
+    long smallRequestBytes() {
+        return smallRequestBytes.get();
     }
 
     private synchronized Reservation await(

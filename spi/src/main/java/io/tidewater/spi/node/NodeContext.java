@@ -43,7 +43,9 @@ public record NodeContext(
                 new Background(),
                 MemoryPool.ofNode(memoryBytes));
         metrics.gauge(
-                "memory_reserved_bytes", "Heap that steps of work and requests have reserved", memory::reservedBytes);
+                "memory_reserved_bytes",
+                "Heap that steps of work and requests have reserved",
+                () -> memory.reservedBytes() + memory.smallRequestBytes());
         metrics.gauge(
                 "background_failures_total", "Attempts at background work that failed", background::failedAttempts);
         metrics.gauge(

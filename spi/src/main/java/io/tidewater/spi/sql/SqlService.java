@@ -6,6 +6,8 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
@@ -21,6 +23,17 @@ public interface SqlService {
 
     /** The statement is cancelled when {@code cancel} completes, even while this call still blocks. */
     QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel);
+
+    /**
+     * Runs the statement on one of these threads, and there gives its result to {@code reader}, which must close it. It keeps no
+     * thread during a long wait for new rows, for a cut or for its write.
+     */
+    <T> CompletableFuture<T> submit(
+            QueryRequest request,
+            Access access,
+            CompletableFuture<?> cancel,
+            Executor threads,
+            Function<QueryResult, T> reader);
 
     /** Computes an INSERT's rows, and leaves it to the caller to write them. */
     Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);

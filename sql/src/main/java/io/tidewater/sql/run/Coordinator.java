@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -31,6 +32,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
             .toList();
 
     private static final int MAX_SQL_CHARS = 1 << 20;
+    private static final int MAX_PAUSED = 10_000;
+    private static final long RESUME_RETRY_MILLIS = 20;
 
     private static final long DESCRIBE_MILLIS = 30_000;
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
@@ -56,6 +62,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
+    private final Semaphore pauses = new Semaphore(MAX_PAUSED);
 
     public Coordinator(
             NodeContext node,
@@ -78,13 +85,79 @@ public final class Coordinator implements SqlService, AutoCloseable {
                                 catalogTables.columns()))
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
-        inserts = new Inserts(names, parser, selects, writer);
+        inserts = new Inserts(names, parser, selects, writer, node.memory());
         ddl = new Ddl(cluster, readers, names, parser, views, selects, node.settings());
     }
 
     @Override
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         return asQuery(request, access, cancel, query -> run(parse(request.sql()), query));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submit(
+            QueryRequest request,
+            Access access,
+            CompletableFuture<?> cancel,
+            Executor threads,
+            Function<QueryResult, T> reader) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        threads.execute(() -> new Submitted<>(begin(request, access, cancel), threads, reader, answer).run());
+        return answer;
+    }
+
+    /** A statement that is run again after each of its pauses. */
+    private final class Submitted<T> implements Runnable {
+        private final RunningQuery query;
+        private final Executor threads;
+        private final Function<QueryResult, T> reader;
+        private final CompletableFuture<T> answer;
+        private boolean writes;
+
+        Submitted(RunningQuery query, Executor threads, Function<QueryResult, T> reader, CompletableFuture<T> answer) {
+            this.query = query;
+            this.threads = threads;
+            this.reader = reader;
+            this.answer = answer;
+        }
+
+        @Override
+        public void run() {
+            try {
+                answer.complete(reader.apply(guarded(query, _ -> {
+                    Command command = query.once(Command.class, () -> parse(query.sql()));
+                    writes = command instanceof Command.Insert;
+                    if (writes || command instanceof Command.Select) {
+                        query.allowPauses(pauses);
+                    }
+                    return Coordinator.this.run(command, query);
+                })));
+            } catch (Paused paused) {
+                paused.until.thenRun(this::resume);
+            } catch (Throwable e) {
+                answer.completeExceptionally(e);
+            }
+        }
+
+        /** Many can wake at once. They have been let in, so they wait for a thread. */
+        private void resume() {
+            try {
+                threads.execute(this);
+            } catch (RuntimeException refused) {
+                TidewaterException ended = query.failure();
+                if (ended == null) {
+                    CompletableFuture.delayedExecutor(RESUME_RETRY_MILLIS, TimeUnit.MILLISECONDS)
+                            .execute(this::resume);
+                } else {
+                    answer.completeExceptionally(
+                            writes
+                                    ? ended.problem()
+                                            .withOutcome(Outcome.UNKNOWN)
+                                            .toException()
+                                    : ended);
+                }
+            }
+        }
     }
 
     @Override
@@ -101,12 +174,22 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private <T> T asQuery(
             QueryRequest request, Access access, CompletableFuture<?> cancel, Function<RunningQuery, T> work) {
+        return guarded(begin(request, access, cancel), work);
+    }
+
+    private RunningQuery begin(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         RunningQuery query = log.begin(request, access);
         cancel.thenRun(() -> query.end(RunningQuery.cancelled()));
+        return query;
+    }
+
+    private static <T> T guarded(RunningQuery query, Function<RunningQuery, T> work) {
         try {
             return work.apply(query);
+        } catch (Paused paused) {
+            throw paused;
         } catch (RuntimeException | StackOverflowError e) {
-            TidewaterException failure = toError(e, request.sql());
+            TidewaterException failure = toError(e, query.sql());
             query.end(failure);
             // A write's own error says what became of its rows.
             throw failure.problem().outcome() == null ? query.reasonOr(failure) : query.blameless(failure);

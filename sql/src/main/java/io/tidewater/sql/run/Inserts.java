@@ -16,6 +16,8 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.table.TableDefinition;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -54,8 +57,10 @@ final class Inserts {
     private final Parser parser;
     private final Selects selects;
     private final RowWriter writer;
+    private final MemoryPool pool;
 
-    Inserts(Names names, Parser parser, Selects selects, RowWriter writer) {
+    Inserts(Names names, Parser parser, Selects selects, RowWriter writer, MemoryPool pool) {
+        this.pool = pool;
         this.names = names;
         this.parser = parser;
         this.selects = selects;
@@ -64,7 +69,7 @@ final class Inserts {
 
     /** The head has no acknowledgment if there were no rows to write. */
     QueryPage.Head run(Command.Insert insert, RunningQuery query) {
-        Rows rows = evaluate(insert, query);
+        Rows rows = query.once(Rows.class, () -> evaluate(insert, query));
         WriteAck ack = rows.batch().rowCount() == 0 ? null : write(rows.table(), rows.batch(), query);
         query.addRows(rows.batch().rowCount());
         return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
@@ -75,12 +80,17 @@ final class Inserts {
             TableDefinition table = target(insert, query.access(), query.deadline());
             query.addTables(List.of(table));
             List<Column> columns = columns(insert, table);
-            return PlainValues.read(
-                            query.sql().substring(insert.start()),
-                            columns,
-                            query.request().params())
+            RequestMemory memory = query.hold(pool.forGrowingRequest(), RequestMemory::close);
+            Rows rows = memory.fit(
+                            query.deadline(),
+                            () -> PlainValues.read(
+                                    query.sql().substring(insert.start()),
+                                    BatchBuilder.forWrite(columns, memory::growTo),
+                                    query.request().params()))
                     .map(batch -> new Rows(table, batch, Token.of(List.of()), List.of()))
-                    .orElseGet(() -> compute(insert, table, columns, query));
+                    .orElseGet(() -> compute(insert, table, columns, query, memory));
+            memory.shrinkTo(rows.batch().sizeBytes());
+            return rows;
         } catch (TidewaterException e) {
             throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
@@ -99,7 +109,13 @@ final class Inserts {
         return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
     }
 
-    private Rows compute(Command.Insert insert, TableDefinition table, List<Column> columns, RunningQuery query) {
+    private Rows compute(
+            Command.Insert insert,
+            TableDefinition table,
+            List<Column> columns,
+            RunningQuery query,
+            RequestMemory memory) {
+        memory.shrinkTo(0);
         Query source = parser.parse(query.sql(), insert.start(), query.deadline());
         Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
         Selects.Planned planned = selects.planSource(
@@ -112,14 +128,18 @@ final class Inserts {
         BatchStream pairs = planned.startWithin(sql -> values.isPresent() ? sql : converting(sql, columns));
         return new Rows(
                 table,
-                collect(pairs, columns),
+                collect(pairs, columns, memory),
                 planned.snapshot().token(),
                 planned.snapshot().behind());
     }
 
     private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
         try {
-            return query.await(writer.write(table, batch, query.request().level(), query.deadline()));
+            CompletableFuture<WriteAck> written = query.once(
+                    WriteAck.class,
+                    () -> writer.write(table, batch, query.request().level(), query.deadline()));
+            query.pauseFor(written);
+            return query.await(written);
         } catch (TidewaterException e) {
             throw e.problem().outcome() == null
                     ? new TidewaterException(
@@ -205,8 +225,8 @@ final class Inserts {
         }
     }
 
-    private static ColumnBatch collect(BatchStream pairs, List<Column> columns) {
-        BatchBuilder rows = new BatchBuilder(columns);
+    private static ColumnBatch collect(BatchStream pairs, List<Column> columns, RequestMemory memory) {
+        BatchBuilder rows = BatchBuilder.forWrite(columns, memory::growTo);
         for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
             int before = rows.rowCount();
             for (int index = 0; index < columns.size(); index++) {

@@ -10,16 +10,23 @@ import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement from its arrival to its end, with all that it holds. One thread runs it, and any may end it. */
 final class RunningQuery {
     static final long GRACE_MILLIS = 1_000;
+
+    private static final long PAUSE_AFTER_MILLIS = 100;
 
     enum State {
         PLANNING,
@@ -38,6 +45,9 @@ final class RunningQuery {
     private final AtomicLong rows = new AtomicLong();
     private final Deque<Runnable> releases = new ArrayDeque<>();
 
+    private final Map<Object, Object> doneOnce = new HashMap<>();
+
+    private @Nullable Semaphore pauses;
     private Wait.Cause step = Wait.Cause.OTHER;
     private long stepStartMicros;
     private Wait longest = Wait.NONE;
@@ -156,6 +166,47 @@ final class RunningQuery {
     <T> T await(CompletableFuture<T> future) {
         return Deadline.afterMillis(deadline.remainingMillis() + GRACE_MILLIS)
                 .await(hold(future.copy(), wait -> wait.completeExceptionally(reasonOr(cancelled()))));
+    }
+
+    /** From now on {@link #pauseFor} may unwind it, while one of these places is free. */
+    void allowPauses(Semaphore places) {
+        pauses = places;
+    }
+
+    /** False if it would have to keep its thread for want of a place. */
+    boolean canPause() {
+        return pauses == null || pauses.availablePermits() > 0;
+    }
+
+    /** For work that must not be repeated when a paused statement is run again. */
+    @SuppressWarnings("unchecked")
+    <T> T once(Object key, Supplier<T> work) {
+        Object known = doneOnce.get(key);
+        if (known == null) {
+            known = work.get();
+            doneOnce.put(key, known);
+        }
+        return (T) known;
+    }
+
+    /**
+     * Throws {@link Paused} if the future, which must come from {@link #once}, takes more than a moment. So the statement must
+     * hold no turn or stream yet.
+     */
+    void pauseFor(CompletableFuture<?> future) {
+        Semaphore places = pauses;
+        if (places == null || future.isDone() || deadline.hasPassed()) {
+            return;
+        }
+        CompletableFuture<Boolean> over = hold(future.handle((_, _) -> true), wait -> wait.complete(true));
+        if (over.copy()
+                        .completeOnTimeout(false, PAUSE_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+                        .join()
+                || !places.tryAcquire()) {
+            return;
+        }
+        throw new Paused(over.completeOnTimeout(true, deadline.remainingMillis(), TimeUnit.MILLISECONDS)
+                .thenRun(places::release));
     }
 
     /** Why it was ended, which explains any failure that followed from that. */

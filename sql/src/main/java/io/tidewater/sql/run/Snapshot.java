@@ -45,7 +45,12 @@ final class Snapshot {
         QueryRequest request = query.request();
         since = new Since(request.since(), tableIds);
         at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
-        chosen.putAll(choose(tableIds));
+        Map<Long, CompletableFuture<Cuts.Chosen>> choices =
+                query.once(Set.copyOf(tableIds), () -> beginChoosing(tableIds));
+        choices.forEach((tableId, choice) -> {
+            query.pauseFor(choice);
+            chosen.put(tableId, query.await(choice));
+        });
     }
 
     private Token awaitNewRows(Level level, Set<Long> tableIds) {
@@ -59,8 +64,14 @@ final class Snapshot {
         long tableId = tableIds.iterator().next();
         long[] start = since.positions(tableId);
         Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
-        Cut end = query.await(
-                readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()));
+        CompletableFuture<Cut> beyond = query.once(tableId, () -> {
+            if (!query.canPause()) {
+                throw new TidewaterException(ErrorCode.OVERLOADED, "This node has too many statements that wait");
+            }
+            return readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline());
+        });
+        query.pauseFor(beyond);
+        Cut end = query.await(beyond);
         // The start may be a replicated cut, which the durable watermark has yet to reach.
         return Token.of(List.of(since.atLeastStart(end)));
     }
@@ -71,7 +82,8 @@ final class Snapshot {
      */
     void renewIfOld() {
         if (fresh.hasPassed() && at.isEmpty()) {
-            choose(chosen.keySet()).forEach((tableId, latest) -> {
+            beginChoosing(chosen.keySet()).forEach((tableId, choice) -> {
+                Cuts.Chosen latest = query.await(choice);
                 // The plan was made for the first cut's schema.
                 if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()) {
                     chosen.put(tableId, latest);
@@ -80,7 +92,7 @@ final class Snapshot {
         }
     }
 
-    private Map<Long, Cuts.Chosen> choose(Collection<Long> tableIds) {
+    private Map<Long, CompletableFuture<Cuts.Chosen>> beginChoosing(Collection<Long> tableIds) {
         QueryRequest request = query.request();
         List<Token> after = Stream.concat(request.after().stream(), request.since().stream())
                 .toList();
@@ -89,9 +101,7 @@ final class Snapshot {
             choices.computeIfAbsent(
                     tableId, _ -> readers.cuts().get().choose(tableId, after, at, request.staleOk(), query.deadline()));
         }
-        Map<Long, Cuts.Chosen> cuts = new LinkedHashMap<>();
-        choices.forEach((tableId, choice) -> cuts.put(tableId, query.await(choice)));
-        return cuts;
+        return choices;
     }
 
     Cut cut(long tableId) {

@@ -3,7 +3,6 @@ package io.tidewater.sql.statement;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Constants;
@@ -25,15 +24,15 @@ public final class PlainValues {
     private final BatchBuilder rows;
     private int lastParameter;
 
-    private PlainValues(String values, List<Column> columns, List<@Nullable Object> parameters) {
+    private PlainValues(String values, BatchBuilder rows, List<@Nullable Object> parameters) {
         this.tokens = new Tokens(values);
         this.parameters = parameters;
-        this.rows = new BatchBuilder(columns);
+        this.rows = rows;
     }
 
-    /** {@code values} is the statement from its VALUES on. */
-    public static Optional<ColumnBatch> read(String values, List<Column> columns, List<@Nullable Object> parameters) {
-        PlainValues reader = new PlainValues(values, columns, parameters);
+    /** {@code values} is the statement from its VALUES on, and {@code rows} an empty builder of the columns that it names. */
+    public static Optional<ColumnBatch> read(String values, BatchBuilder rows, List<@Nullable Object> parameters) {
+        PlainValues reader = new PlainValues(values, rows, parameters);
         try {
             return reader.readRows() ? Optional.of(reader.rows.buildForWrite()) : Optional.empty();
         } catch (IllegalArgumentException _) {

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -31,6 +32,7 @@ public final class CopyDecoder {
     private final CopyFormat format;
     private final byte[] nullBytes;
     private final RowAssembler rows;
+    private final LongConsumer memory;
     private final List<ColumnBuilder> columns;
 
     /** The current field as it was sent. */
@@ -48,11 +50,17 @@ public final class CopyDecoder {
     private boolean inHeader;
     private boolean ended;
 
-    /** No names means all the columns. */
-    public CopyDecoder(Schema schema, List<String> names, CopyFormat format) {
+    private long columnBytes;
+
+    /** No names means all the columns. Before it grows, {@code memory} is told what it will take in all, and may throw. */
+    public CopyDecoder(Schema schema, List<String> names, CopyFormat format, LongConsumer memory) {
+        this.memory = memory;
         this.format = format;
         nullBytes = format.nullText().getBytes(UTF_8);
-        rows = new RowAssembler(schema);
+        rows = new RowAssembler(schema, bytes -> {
+            columnBytes = bytes;
+            memory.accept(columnBytes + 3L * field.length);
+        });
         columns = rows.columns(
                 names.isEmpty() ? schema.columns().stream().map(Column::name).toList() : names);
         inHeader = format.header() != CopyFormat.Header.NONE;
@@ -60,10 +68,6 @@ public final class CopyDecoder {
 
     public int columnCount() {
         return columns.size();
-    }
-
-    public long sizeBytes() {
-        return rows.sizeBytes() + 3L * field.length;
     }
 
     public void add(ByteBuffer data) {
@@ -117,6 +121,7 @@ public final class CopyDecoder {
         if (length >= ColumnBatch.MAX_WRITE_BYTES) {
             throw tooLarge();
         }
+        memory.accept(columnBytes + 6L * length);
         field = Arrays.copyOf(field, 2 * length);
         characters = new char[field.length];
     }

@@ -1,5 +1,7 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -33,13 +35,14 @@ final class Copies {
 
     /** Writes nothing until the client has ended the data, and then all of it as one batch. */
     long receive(Statement.CopyIn copy) throws IOException {
+        Deadline deadline = Deadline.afterMillis(session.timeoutMillis());
         CopyFormat format = CopyFormat.of(copy.options());
         TableDefinition table = session.backend().tableToWrite(copy.table());
-        CopyDecoder rows = new CopyDecoder(table.schema(), copy.columns(), format);
-        begin('G', rows.columnCount());
-        out.flush();
         try (Allowance held = memory.another()) {
-            Optional<ColumnBatch> batch = collect(rows, held);
+            CopyDecoder rows = new CopyDecoder(table.schema(), copy.columns(), format, held::resize);
+            begin('G', rows.columnCount());
+            out.flush();
+            Optional<ColumnBatch> batch = collect(rows, deadline);
             batch.ifPresent(whole -> session.backend().write(table, whole));
             return batch.map(ColumnBatch::rowCount).orElse(0);
         }
@@ -64,13 +67,11 @@ final class Copies {
         }
     }
 
-    private Optional<ColumnBatch> collect(CopyDecoder rows, Allowance held) throws IOException {
+    private Optional<ColumnBatch> collect(CopyDecoder rows, Deadline deadline) throws IOException {
         try {
             while (true) {
-                Message message = in.nextOfCopy();
-                if (session.currentWork().isDone()) {
-                    throw Session.cancelled();
-                }
+                Message message = in.nextOfCopy(silentMillis -> requireWanted(deadline, silentMillis));
+                requireWanted(deadline, 0);
                 switch (message.type()) {
                     case 'd' -> rows.add(message.rest());
                     case 'c' -> {
@@ -82,12 +83,24 @@ final class Copies {
                     }
                     default -> throw SqlState.PROTOCOL_VIOLATION.error("Expected the data of a COPY");
                 }
-                held.resizeForColumns(rows.sizeBytes());
             }
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         } catch (PostgresException e) {
             throw e.withDetail("This statement wrote nothing.");
+        }
+    }
+
+    private void requireWanted(Deadline deadline, long silentMillis) {
+        if (session.currentWork().isDone()) {
+            throw Session.cancelled();
+        }
+        if (deadline.hasPassed()) {
+            throw new TidewaterException(ErrorCode.TIMEOUT, "The COPY did not end within statement_timeout");
+        }
+        if (silentMillis >= 2 * in.pauseMillis() && memory.connectionHoldsMuch()) {
+            throw new TidewaterException(
+                    ErrorCode.TIMEOUT, "The COPY holds many rows, and no more came for %,d ms".formatted(silentMillis));
         }
     }
 

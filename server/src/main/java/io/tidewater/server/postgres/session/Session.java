@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's state. Its own thread makes every call but {@link #cancel}. */
+/** One connection's state. Its own thread makes every call but {@link #cancel} and {@link #timeoutMillis}. */
 public final class Session implements AutoCloseable {
     private static final int MAX_STATEMENTS = 4_096;
     private static final int MAX_PORTALS = 64;
@@ -35,7 +35,7 @@ public final class Session implements AutoCloseable {
     private final Backend backend;
     private final Allowance memory;
 
-    private Variables variables;
+    private volatile Variables variables;
     private @Nullable Variables lastReported;
     private @Nullable Block block;
 
@@ -68,6 +68,11 @@ public final class Session implements AutoCloseable {
 
     public Named<Portal> portals() {
         return portals;
+    }
+
+    /** How long a statement may last. Any thread may ask. */
+    public long timeoutMillis() {
+        return variables.timeoutMillis();
     }
 
     public void cancel() {

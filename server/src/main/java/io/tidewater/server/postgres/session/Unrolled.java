@@ -1,5 +1,8 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.postgres.statement.Lexeme;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param compared the indexes of the parameters that stood in such a comparison
  */
 public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> values, Set<Integer> compared) {
+    /** The longest statement that runs. */
+    private static final int MAX_CHARS = 1 << 20;
+
     /** A test of whether a value is in an array. Its text from {@code start} to {@code end} is replaced. */
     private record Membership(int start, int end, String opening, String cast, String closing) {}
 
@@ -29,6 +35,7 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
 
     /** With no values, as when a statement is only described, every array has one element. */
     public static Unrolled of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
+        requireRoom(sql.length());
         List<Integer> oids = new ArrayList<>(declaredOids);
         oids.replaceAll(
                 oid -> PostgresType.withArrayOid(oid).map(PostgresType::oid).orElse(oid));
@@ -54,6 +61,7 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
                     flat.add(array.get(element));
                     oids.add(oids.get(index));
                     elements.append(", $").append(flat.size()).append(cast);
+                    requireRoom(result.length() + elements.length());
                 }
             }
             boolean empty = array != null && array.isEmpty();
@@ -74,6 +82,17 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
             }
         }
         return new Unrolled(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
+    }
+
+    private static void requireRoom(int characters) {
+        if (characters > MAX_CHARS) {
+            throw Problem.of(
+                            ErrorCode.TOO_LARGE,
+                            "A statement can have at most %d characters, and each element of an array adds about 8 wherever it is named"
+                                    .formatted(MAX_CHARS))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
     }
 
     /** Whether the values have no bearing on the unrolled text, as there are no arrays among them. */

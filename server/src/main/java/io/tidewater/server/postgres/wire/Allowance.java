@@ -4,26 +4,66 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Memory that one holder has taken from the budget that all connections share. One thread uses it. */
 public final class Allowance implements AutoCloseable {
-    private final AtomicLong freeBytes;
-    private long heldBytes;
+    /** Less than this is not worth a connection or a statement. */
+    private static final long MUCH_BYTES = 1 << 20;
 
-    public Allowance(AtomicLong freeBytes) {
-        this.freeBytes = freeBytes;
+    /** What all connections share. */
+    public static final class Budget {
+        private final long capacityBytes;
+        private final AtomicLong usedBytes = new AtomicLong();
+        private final AtomicLong refusals = new AtomicLong();
+
+        public Budget(long capacityBytes) {
+            this.capacityBytes = capacityBytes;
+        }
+
+        public long usedBytes() {
+            return usedBytes.get();
+        }
+
+        /** How often a holder has found no room. */
+        public long refusals() {
+            return refusals.get();
+        }
     }
 
-    /** An empty allowance from the same budget. */
+    private final Budget budget;
+    private final AtomicLong connectionBytes;
+    private long heldBytes;
+
+    /** A connection's first allowance. */
+    public Allowance(Budget budget) {
+        this(budget, new AtomicLong());
+    }
+
+    private Allowance(Budget budget, AtomicLong connectionBytes) {
+        this.budget = budget;
+        this.connectionBytes = connectionBytes;
+    }
+
+    /** An empty allowance of the same connection. */
     public Allowance another() {
-        return new Allowance(freeBytes);
+        return new Allowance(budget, connectionBytes);
+    }
+
+    /** Any thread may ask. */
+    public boolean connectionHoldsMuch() {
+        return connectionBytes.get() > MUCH_BYTES;
     }
 
     /** Takes or gives back the difference, or fails and keeps what it had. */
     public void resize(long bytes) {
         long more = bytes - heldBytes;
-        if (more != 0 && freeBytes.addAndGet(-more) < 0 && more > 0) {
-            freeBytes.addAndGet(more);
+        if (more == 0) {
+            return;
+        }
+        if (budget.usedBytes.addAndGet(more) > budget.capacityBytes && more > 0) {
+            budget.usedBytes.addAndGet(-more);
+            budget.refusals.incrementAndGet();
             throw SqlState.OUT_OF_MEMORY.error(
                     "This node's memory for PostgreSQL messages, prepared statements and COPY is in use; retry later");
         }
+        connectionBytes.addAndGet(more);
         heldBytes = bytes;
     }
 

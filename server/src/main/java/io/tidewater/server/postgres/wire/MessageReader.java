@@ -1,9 +1,14 @@
 package io.tidewater.server.postgres.wire;
 
-import java.io.DataInputStream;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Progress;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 
 /**
  * Cuts a client's bytes into messages. A {@link PostgresException} means that one message was skipped and the next can
@@ -20,41 +25,100 @@ public final class MessageReader {
     private static final int HEADER_BYTES = 5;
     private static final int YIELD_BYTES = 64 << 10;
 
-    private final DataInputStream in;
+    private final InputStream in;
     private final Allowance memory;
+    private final long pauseMillis;
+    private final Progress progress = new Progress();
+    private final byte[] lengthBytes = new byte[4];
+    private volatile long idleMillis;
     private char lastRequestType;
     private int unyieldedBytes;
 
-    /** The allowance covers the last message, until the next one is asked for. */
-    public MessageReader(InputStream in, Allowance memory) {
-        this.in = new DataInputStream(in);
+    /**
+     * The allowance covers the last message, until the next one is asked for. Whenever the stream times out, the reader looks at
+     * how long the client has been silent: in the middle of a message, it may be for {@code pauseMillis}.
+     */
+    public MessageReader(InputStream in, Allowance memory, long pauseMillis) {
+        this.in = in;
+        this.pauseMillis = pauseMillis;
         this.memory = memory;
     }
 
     /** A connection's first messages have no type. It reads no further than the message's end. */
     public Message startup() throws IOException {
+        progress.begin();
         return body('\0', length(MAX_LOGIN_BYTES));
     }
 
     /** A message from a client that has not yet logged in. */
     public Message login() throws IOException {
-        return body((char) in.readUnsignedByte(), length(MAX_LOGIN_BYTES));
+        return body(type(_ -> {}), length(MAX_LOGIN_BYTES));
     }
 
     public Message next() throws IOException {
-        memory.resize(0);
-        lastRequestType = (char) in.readUnsignedByte();
+        try {
+            lastRequestType = type(millis -> idleMillis = millis);
+        } finally {
+            idleMillis = 0;
+        }
         return bounded(lastRequestType);
     }
 
-    /** A message that belongs to the COPY that the last request began. */
-    public Message nextOfCopy() throws IOException {
-        return bounded((char) in.readUnsignedByte());
+    /**
+     * A message that belongs to the COPY that the last request began. While none comes, {@code silence} is told now and then for
+     * how many milliseconds, and ends the wait by throwing.
+     */
+    public Message nextOfCopy(LongConsumer silence) throws IOException {
+        return bounded(type(silence));
+    }
+
+    /** For how long the next request has been awaited. Any thread may ask. */
+    public long idleMillis() {
+        return idleMillis;
+    }
+
+    public long pauseMillis() {
+        return pauseMillis;
     }
 
     /** The type of the last message from {@link #next}, even if it was skipped. */
     public char lastRequestType() {
         return lastRequestType;
+    }
+
+    private char type(LongConsumer silence) throws IOException {
+        memory.resize(0);
+        long sinceMillis = Deadline.nowMillis();
+        while (true) {
+            try {
+                int type = in.read();
+                if (type < 0) {
+                    throw new EOFException();
+                }
+                progress.begin();
+                return (char) type;
+            } catch (SocketTimeoutException _) {
+                silence.accept(Deadline.nowMillis() - sinceMillis);
+            }
+        }
+    }
+
+    private void fill(byte[] bytes, int length) throws IOException {
+        for (int filled = 0; filled < length; ) {
+            try {
+                int count = in.read(bytes, filled, length - filled);
+                if (count < 0) {
+                    throw new EOFException();
+                }
+                filled += count;
+                progress.add(count);
+            } catch (SocketTimeoutException _) {
+                // The pause is judged below, like a trickle.
+            }
+            if (filled < length && progress.pausedMillis() > pauseMillis) {
+                throw new ProtocolException("The rest of a message did not come in time");
+            }
+        }
     }
 
     private Message bounded(char type) throws IOException {
@@ -66,14 +130,18 @@ public final class MessageReader {
             }
             memory.resize(length > SMALL_BYTES ? length : 0);
         } catch (PostgresException e) {
-            in.skipNBytes(length);
+            byte[] unwanted = new byte[YIELD_BYTES];
+            for (int left = length; left > 0; left -= unwanted.length) {
+                fill(unwanted, Math.min(left, unwanted.length));
+            }
             throw e;
         }
         return body(type, length);
     }
 
     private int length(int maxBytes) throws IOException {
-        long length = in.readInt() - 4L;
+        fill(lengthBytes, lengthBytes.length);
+        long length = ByteBuffer.wrap(lengthBytes).getInt() - 4L;
         if (length < 0 || length > maxBytes) {
             throw new ProtocolException("A message has an invalid length; this port speaks PostgreSQL's protocol");
         }
@@ -83,7 +151,7 @@ public final class MessageReader {
     @SuppressWarnings("ThreadPriorityCheck")
     private Message body(char type, int length) throws IOException {
         byte[] body = new byte[length];
-        in.readFully(body);
+        fill(body, length);
         unyieldedBytes += length + HEADER_BYTES;
         if (unyieldedBytes >= YIELD_BYTES) {
             // Nothing else takes the carrier from a virtual thread whose client keeps it busy.

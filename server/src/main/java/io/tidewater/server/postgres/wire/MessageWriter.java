@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,6 +15,8 @@ public final class MessageWriter {
 
     private final OutputStream out;
     private ByteBuf buffer = newBuffer();
+    private volatile long writingSinceMillis;
+    private volatile boolean writing;
 
     public MessageWriter(OutputStream out) {
         this.out = out;
@@ -67,12 +70,23 @@ public final class MessageWriter {
 
     public void flush() {
         try {
-            buffer.readBytes(out, buffer.readableBytes());
+            while (buffer.isReadable()) {
+                writingSinceMillis = Deadline.nowMillis();
+                writing = true;
+                buffer.readBytes(out, Math.min(buffer.readableBytes(), 2 * SEND_AT_BYTES));
+            }
             out.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            writing = false;
         }
         buffer = buffer.capacity() > 4 * SEND_AT_BYTES ? newBuffer() : buffer.clear();
+    }
+
+    /** For how long the client has taken nothing of what is being sent. Any thread may ask. */
+    public long blockedMillis() {
+        return writing ? Deadline.nowMillis() - writingSinceMillis : 0;
     }
 
     private void report(char type, String severity, PostgresException error) {

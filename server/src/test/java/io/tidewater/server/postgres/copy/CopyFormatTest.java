@@ -45,7 +45,7 @@ class CopyFormatTest {
             ColumnVector[] vectors =
                     IntStream.range(0, COLUMNS.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
             IntStream.range(0, batch.rowCount()).forEach(row -> new CopyEncoder(format).write(vectors, row, text));
-            CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of(), format);
+            CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of(), format, _ -> {});
             while (text.isReadable()) {
                 decoder.add(text.readSlice(Math.min(text.readableBytes(), random.nextInt(9)))
                         .nioBuffer());
@@ -74,7 +74,7 @@ class CopyFormatTest {
     }
 
     private static List<Object> texts(Map<String, String> options, String data) {
-        CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of("s"), CopyFormat.of(options));
+        CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of("s"), CopyFormat.of(options), _ -> {});
         decoder.add(ByteBuffer.wrap(data.getBytes(UTF_8)));
         ColumnVector column = decoder.finish().orElseThrow().column(0);
         return IntStream.range(0, column.rowCount()).mapToObj(column::valueAt).toList();

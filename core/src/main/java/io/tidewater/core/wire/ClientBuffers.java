@@ -1,0 +1,47 @@
+package io.tidewater.core.wire;
+
+import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the network buffers that a node holds for its clients, in bytes and in time: requests that arrive, and unread answers. */
+public final class ClientBuffers {
+    static final long DEFAULT_PAUSE_MILLIS = 30_000;
+
+    /** A request up to this size needs no share, so that a full budget stops no ordinary one. */
+    private static final int FREE_BYTES = 16 << 10;
+
+    private final long budgetBytes;
+    private final long pauseMillis;
+    private final AtomicLong arrivingBytes = new AtomicLong();
+    private final AtomicLong unreadBytes = new AtomicLong();
+
+    /** Each direction has the budget, and at least room for one frame. A reader may pause twice as long as a sender. */
+    public ClientBuffers(long budgetBytes, long pauseMillis) {
+        this.budgetBytes = Math.max(budgetBytes, Frames.MAX_BYTES);
+        this.pauseMillis = pauseMillis;
+    }
+
+    /** Changes a request's share from one size to another. It is false, and changes nothing, if there is no room. */
+    public boolean resize(long fromBytes, long toBytes) {
+        long more = Math.max(toBytes, FREE_BYTES) - Math.max(fromBytes, FREE_BYTES);
+        if (more != 0 && arrivingBytes.addAndGet(more) > budgetBytes && more > 0) {
+            arrivingBytes.addAndGet(-more);
+            return false;
+        }
+        return true;
+    }
+
+    /** Watches a connection's answers from now on, and returns the watch for its requests. */
+    public Arrival watch(Channel channel) {
+        channel.pipeline().addFirst(new UnreadAnswers(unreadBytes, budgetBytes, 2 * pauseMillis));
+        return new Arrival(channel, pauseMillis);
+    }
+
+    public long heldBytes() {
+        return arrivingBytes.get() + unreadBytes.get();
+    }
+
+    public long readerPauseMillis() {
+        return 2 * pauseMillis;
+    }
+}

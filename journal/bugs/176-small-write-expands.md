@@ -1,0 +1,13 @@
+# A small write expanded before its size was checked, and ended the node
+
+**Found by.** An independent tester (a model), on limits and guards.
+
+**How it showed.** 5 MB of dictionary-encoded Arrow, or an INSERT that named one parameter of 15 MB 200 times, ran a node out of heap.
+
+**Cause.** Each decoder checked the size at its own intervals: after all columns, after a row, or every 64 rows.
+
+**Fix.** `BatchBuilder.forWrite` is asked before any column's array grows. It refuses beyond the size of a write, and tells the request's memory account. HTTP, INSERT and COPY all build with it. Dictionaries are looked up value by value, and no longer expanded first. The parsers' own copies of a long value are counted too. A JSON call has at most 500,000 tokens and a native list 500,000 items, since each takes far more heap than wire.
+
+**Cost.** None measured. Not mended: an Arrow schema that is crafted to share its own parts, and the Smile form of a native query, are still decoded without a count.
+
+**Test.** `RowFormatTest.aSmallBodyIsRefusedBeforeItHasExpanded` and `HeavyRequestsTest.heavyRequestsAtOnceAreCarriedOutOrRefusedAndLeaveNothingHeld`.

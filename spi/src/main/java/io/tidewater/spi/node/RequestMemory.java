@@ -1,0 +1,119 @@
+package io.tidewater.spi.node;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that one request takes as it is decoded, which is known only as it grows. Small requests have some room beside the
+ * {@link MemoryPool}, so they go on while large ones and queries fill that. Any thread may close it.
+ */
+public final class RequestMemory implements AutoCloseable {
+    private static final long SMALL_BYTES = 1 << 20;
+    private static final long MAX_WAIT_MILLIS = 10_000;
+
+    private final MemoryPool pool;
+    private final AtomicLong allSmallBytes;
+
+    private MemoryPool.@Nullable Reservation reservation;
+    private long heldBytes;
+    private boolean closed;
+    private volatile long refusedBytes;
+
+    RequestMemory(MemoryPool pool, AtomicLong allSmallBytes) {
+        this.pool = pool;
+        this.allSmallBytes = allSmallBytes;
+    }
+
+    /** Never waits. It fails with {@link ErrorCode#OVERLOADED}, and keeps what it had. */
+    public synchronized void growTo(long bytes) {
+        long wanted = charged(bytes);
+        if (closed || wanted <= heldBytes) {
+            return;
+        }
+        if (reservation != null || !growSmall(wanted)) {
+            MemoryPool.Reservation large = reservation == null ? pool.forRequest(0) : reservation;
+            if (!large.tryResize(wanted)) {
+                refusedBytes = wanted;
+                throw Problem.of(ErrorCode.OVERLOADED, "This node's memory for requests is in use; retry later")
+                        .withOutcome(Outcome.NOT_WRITTEN)
+                        .toException();
+            }
+            allSmallBytes.addAndGet(reservation == null ? -heldBytes : 0);
+            reservation = large;
+        }
+        heldBytes = wanted;
+    }
+
+    public synchronized void shrinkTo(long bytes) {
+        if (bytes >= heldBytes) {
+            return;
+        }
+        if (reservation == null) {
+            allSmallBytes.addAndGet(bytes - heldBytes);
+        } else {
+            reservation.resize(bytes);
+        }
+        heldBytes = bytes;
+    }
+
+    /**
+     * Runs work that grows this and has no other effect. When it finds no room it gives up all that it has, waits its turn for
+     * more, and starts over. So large requests pass one after another, and none waits while it holds what another needs.
+     */
+    public <T> T fit(Deadline deadline, Supplier<T> work) {
+        Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
+        while (true) {
+            refusedBytes = 0;
+            try {
+                return work.get();
+            } catch (RuntimeException e) {
+                if (refusedBytes == 0) {
+                    throw e;
+                }
+            }
+            shrinkTo(0);
+            long wanted = charged(2 * refusedBytes);
+            try {
+                take(pool.forRequest(wanted, patience), wanted);
+            } catch (TidewaterException e) {
+                throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        shrinkTo(0);
+        closed = true;
+    }
+
+    private synchronized void take(MemoryPool.Reservation granted, long bytes) {
+        reservation = granted;
+        heldBytes = bytes;
+        if (closed) {
+            shrinkTo(0);
+        }
+    }
+
+    private boolean growSmall(long wanted) {
+        if (wanted > SMALL_BYTES) {
+            return false;
+        }
+        if (allSmallBytes.addAndGet(wanted - heldBytes) <= pool.stepBytes() / 4) {
+            return true;
+        }
+        allSmallBytes.addAndGet(heldBytes - wanted);
+        return false;
+    }
+
+    /** Two of the largest never fit together, but one need not wait until no other request holds a byte. */
+    private long charged(long bytes) {
+        return Math.min(bytes, pool.stepBytes() + pool.stepBytes() / 4);
+    }
+}
