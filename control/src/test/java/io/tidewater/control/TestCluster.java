@@ -93,6 +93,10 @@ final class TestCluster implements AutoCloseable {
         settings.put(key, value);
     }
 
+    String setting(String key) {
+        return settings.get(key);
+    }
+
     void start(Collection<String> ids) {
         ids.forEach(this::start);
     }

@@ -1,5 +1,9 @@
 package io.tidewater.control;
 
+import static io.tidewater.spi.testing.Waiting.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.apache.ratis.util.FileUtils;
+import java.util.ArrayList;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
@@ -23,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VoterDiskTest extends ClusterFixture {
     private static final TableDefinition NOTES = Tables.table(12, "notes", 3);
+    private static final String SNAPSHOT = "snapshot.\\d+_\\d+";
 
     /** Plain Raft lets n2 and n3 elect a leader here, and the second table is lost. The store is down, so it is no help. */
     @Test
@@ -50,21 +55,8 @@ class VoterDiskTest extends ClusterFixture {
 
     @Test
     void anEmptyVoterRejoinsFromASnapshotAndThenCarriesTheQuorum() throws IOException {
-        nodes.set("cluster.snapshot_every", "4");
-        startWithTable();
-        // A restart closes each log's open segment, which lets the snapshots purge it.
-        nodes.killAll();
-        nodes.start(VOTERS);
-        for (int i = 0; i < 10; i++) {
-            get(nodes.part("n1").putCredential("key" + i, "hash", soon()));
-        }
+        rebuildAFollowerFromASnapshot(false);
         String leader = nodes.leader();
-        String emptied = nodes.votersOtherThan(leader).getFirst();
-        nodes.kill(emptied);
-        nodes.wipe(emptied);
-        nodes.start(emptied);
-        get(nodes.cluster(emptied).refresh(soon()));
-        nodes.awaitVoting(emptied);
 
         nodes.kill(nodes.votersOtherThan(leader).getLast());
         nodes.create(NOTES);
@@ -107,6 +99,122 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
     }
 
+    @Test
+    void oneDiskThatComesBackEndsTheWaitOfEmptyVoters() throws IOException {
+        startWithTable();
+        nodes.start("n4");
+        await("n4 has logs", () -> nodes.logs.containsKey("n4"));
+        nodes.killAll();
+        nodes.saveDisk("n1");
+        nodes.loseDisks(VOTERS);
+        nodes.start(List.of("n1", "n2", "n3", "n4"));
+        nodes.awaitWaitingFor("n1", "logs that survive on n4");
+
+        nodes.kill("n1");
+        nodes.putBackDisk("n1");
+        nodes.start("n1");
+
+        ClusterState after = nodes.awaitLeaders();
+        assertThat(after.incarnation()).isEqualTo(1);
+        assertThat(after.tables()).containsOnlyKeys(11L);
+    }
+
+    /** A new term needs a new file, and something else has its name. */
+    @Test
+    void aFollowerWhoseLogFailedOnceTakesEntriesAgain() throws IOException {
+        startWithTable();
+        String leader = nodes.leader();
+        List<String> followers = nodes.votersOtherThan(leader);
+        List<Path> obstacles = new ArrayList<>();
+        for (String voter : followers) {
+            Path current = raftFile(voter, "raft-meta").getParent();
+            for (int index = 0; index < 500; index++) {
+                Path name = current.resolve("log_inprogress_" + index);
+                if (Files.notExists(name)) {
+                    obstacles.add(Files.createSymbolicLink(name, root.resolve("nowhere/log")));
+                }
+            }
+        }
+        nodes.kill(leader);
+        awaitTrouble(followers, "could not be written");
+
+        for (Path obstacle : obstacles) {
+            Files.deleteIfExists(obstacle);
+        }
+        nodes.start(leader);
+
+        nodes.create(NOTES);
+        VOTERS.forEach(nodes::awaitVoting);
+        nodes.kill(leader);
+        nodes.create(Tables.table(13, "more", 3));
+    }
+
+    @Test
+    void votersWhoseTermsAFullDiskHasErasedKeepTheirLogs() throws IOException {
+        startWithTable();
+        nodes.killAll();
+        for (String voter : VOTERS) {
+            Files.write(raftFile(voter, "raft-meta"), new byte[0]);
+        }
+
+        nodes.start(VOTERS);
+
+        assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(1);
+    }
+
+    @Test
+    void aCandidateThatCouldNotWriteItsTermStandsAgainWithoutTheLostLeader() throws IOException {
+        startWithTable();
+        String leader = nodes.leader();
+        List<Path> obstacles = new ArrayList<>();
+        for (String voter : nodes.votersOtherThan(leader)) {
+            obstacles.add(Files.createDirectories(raftFile(voter, "raft-meta").resolveSibling("raft-meta.tmp/full")));
+        }
+        nodes.kill(leader);
+        awaitTrouble(nodes.votersOtherThan(leader), "");
+
+        for (Path obstacle : obstacles) {
+            FileUtils.deleteFully(obstacle.getParent());
+        }
+
+        nodes.create(NOTES);
+    }
+
+    @Test
+    void aFlippedBitInOneVotersListExpelsNobody() throws IOException {
+        String rebuilt = rebuildAFollowerFromASnapshot(false);
+        String leader = nodes.leader();
+        nodes.kill(rebuilt);
+        Path list = raftFile(rebuilt, "raft-meta.conf");
+        Files.writeString(list, Files.readString(list, ISO_8859_1).replace(leader, "n7"), ISO_8859_1);
+        nodes.start(rebuilt);
+        nodes.awaitVoting(rebuilt);
+        get(nodes.cluster(rebuilt).refresh(soon()));
+
+        assertThat(Files.exists(list) ? Files.readString(list, ISO_8859_1) : "").doesNotContain("n7");
+        nodes.kill(leader);
+        nodes.create(NOTES);
+    }
+
+    @Test
+    void aLeaderSendsNoDamagedSnapshot() throws IOException {
+        String rebuilt = rebuildAFollowerFromASnapshot(true);
+
+        try (Stream<Path> files = Files.list(root.resolve(rebuilt))) {
+            assertThat(files).noneMatch(file -> file.toString().contains("control-unused"));
+        }
+    }
+
+    @Test
+    void aVoterDoesNotTakeOtherVotersFromItsSettings() {
+        startWithTable();
+        nodes.kill("n3");
+        nodes.set("cluster.voters", nodes.setting("cluster.voters").replace("n2@", "n5@"));
+        nodes.start("n3");
+
+        awaitTrouble(List.of("n3"), "voters are n1,n2,n3");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"log_", "snapshot.", "raft-meta"})
     void aVoterWithDamagedFilesRejoins(String prefix) throws IOException {
@@ -134,5 +242,51 @@ class VoterDiskTest extends ClusterFixture {
 
         nodes.kill("n1");
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
+    }
+
+    /** Returns that follower. */
+    private String rebuildAFollowerFromASnapshot(boolean damaged) throws IOException {
+        nodes.set("cluster.snapshot_every", damaged ? "40" : "4");
+        startWithTable();
+        // A restart closes each log's open segment, which lets the snapshots purge it.
+        nodes.killAll();
+        nodes.start(VOTERS);
+        for (int i = 0; i < 10; i++) {
+            get(nodes.part("n1").putCredential("key" + i, "hash", soon()));
+        }
+        String leader = nodes.leader();
+        while (raftFiles(leader, SNAPSHOT + ".md5").isEmpty()) {
+            nodes.current();
+        }
+        String emptied = nodes.votersOtherThan(leader).getFirst();
+        nodes.kill(emptied);
+        nodes.wipe(emptied);
+        for (Path snapshot : damaged ? raftFiles(leader, SNAPSHOT) : List.<Path>of()) {
+            Files.write(snapshot, new byte[100]);
+        }
+        nodes.start(emptied);
+        get(nodes.cluster(emptied).refresh(soon()));
+        nodes.awaitVoting(emptied);
+        return emptied;
+    }
+
+    private void awaitTrouble(List<String> voters, String text) {
+        await("a voter says " + text, () -> voters.stream()
+                .map(voter -> nodes.part(voter).describe().votingTrouble())
+                .anyMatch(trouble -> trouble != null && trouble.contains(text)));
+    }
+
+    private Path raftFile(String voter, String name) throws IOException {
+        return raftFiles(voter, name).getFirst();
+    }
+
+    /** Unlike a walk, this does not mind files that go meanwhile. */
+    private List<Path> raftFiles(String voter, String pattern) throws IOException {
+        try (Stream<Path> groups = Files.list(root.resolve(voter).resolve("control"))) {
+            Path group = groups.filter(Files::isDirectory).findFirst().orElseThrow();
+            try (Stream<Path> files = Stream.concat(Files.list(group.resolve("current")), Files.list(group.resolve("sm")))) {
+                return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+            }
+        }
     }
 }

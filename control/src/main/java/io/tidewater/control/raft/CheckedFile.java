@@ -1,7 +1,6 @@
 package io.tidewater.control.raft;
 
 import io.tidewater.core.Checksums;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,9 +14,22 @@ public final class CheckedFile {
     private CheckedFile() {}
 
     public static void write(Path file, byte[] content) throws IOException {
-        try (DataOutputStream out = new DataOutputStream(new AtomicFileOutputStream(file.toFile()))) {
-            out.writeInt(Checksums.crc32c(content));
-            out.write(content);
+        replace(
+                file,
+                ByteBuffer.allocate(Integer.BYTES + content.length)
+                        .putInt(Checksums.crc32c(content))
+                        .put(content)
+                        .array());
+    }
+
+    /** A write that fails leaves the old file. Closing the stream would put the part in its place. */
+    static void replace(Path file, byte[] bytes) throws IOException {
+        AtomicFileOutputStream out = new AtomicFileOutputStream(file.toFile());
+        try {
+            out.write(bytes);
+            out.close();
+        } finally {
+            out.abort();
         }
     }
 

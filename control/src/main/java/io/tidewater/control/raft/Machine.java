@@ -1,5 +1,6 @@
 package io.tidewater.control.raft;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import java.io.File;
@@ -36,6 +37,9 @@ final class Machine extends BaseStateMachine {
 
     private static final Message OUT_OF_DATE = Message.valueOf("out of date");
 
+    /** The latest snapshot, as it should be on the disk. */
+    private record Saved(Path file, ByteBuffer content) {}
+
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final Path incarnationFile;
     private final Runnable onRoleChange;
@@ -43,6 +47,10 @@ final class Machine extends BaseStateMachine {
     private volatile ControlState state = ControlState.EMPTY;
     private volatile long incarnation;
     private volatile long lastChangeIndex = -1;
+    private volatile @Nullable Throwable logFailure;
+
+    /** Guarded by {@link #storage}. */
+    private @Nullable Saved saved;
 
     /** The incarnation has a file of its own because it must be known before the log is replayed. */
     Machine(Path incarnationFile, Runnable onRoleChange) {
@@ -64,6 +72,34 @@ final class Machine extends BaseStateMachine {
 
     long lastChangeIndex() {
         return lastChangeIndex;
+    }
+
+    /** After one failed write Ratis refuses every later entry, and still calls itself alive. */
+    @Nullable
+    Throwable logFailure() {
+        return logFailure;
+    }
+
+    /** Ratis sends a snapshot as it lies on the disk. This writes it again if it is damaged or gone, and says whether it did. */
+    boolean mendSnapshot() throws IOException {
+        synchronized (storage) {
+            if (saved == null) {
+                return false;
+            }
+            try {
+                CheckedFile.read(saved.file());
+                return false;
+            } catch (IOException e) {
+                LOG.warn("The controller's snapshot is written again from memory: {}", e.toString());
+                CheckedFile.write(saved.file(), saved.content().array());
+                return true;
+            }
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        logFailure = cause;
     }
 
     @Override
@@ -119,9 +155,11 @@ final class Machine extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-        CheckedFile.write(file.toPath(), Change.whole(state).encode());
+        byte[] content = Change.whole(state).encode();
+        CheckedFile.write(file.toPath(), content);
         FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+        keep(file.toPath(), content);
         return last.getIndex();
     }
 
@@ -138,10 +176,17 @@ final class Machine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
-
-            Change whole = Change.decode(CheckedFile.read(snapshot.getFile().getPath()));
+            byte[] content = CheckedFile.read(snapshot.getFile().getPath());
+            Change whole = Change.decode(content);
+            keep(snapshot.getFile().getPath(), content);
             advance(whole.applyTo(ControlState.EMPTY), snapshot.getIndex());
             setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    private void keep(Path file, byte[] content) {
+        synchronized (storage) {
+            saved = new Saved(file, ByteBuffer.wrap(content));
         }
     }
 

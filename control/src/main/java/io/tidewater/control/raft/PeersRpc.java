@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -48,22 +48,34 @@ final class PeersRpc implements RaftServerRpc {
 
     private final Peers peers;
     private final VoterGate gate;
-    private final BooleanSupplier inDoubt;
+    private final Machine machine;
+    private final AtomicLong voteRequests = new AtomicLong();
 
     private volatile long doubtfulTerm = -1;
+    private volatile boolean silenced;
 
-    PeersRpc(Peers peers, VoterGate gate, BooleanSupplier inDoubt) {
+    PeersRpc(Peers peers, VoterGate gate, Machine machine) {
         this.peers = peers;
         this.gate = gate;
-        this.inDoubt = inDoubt;
+        this.machine = machine;
     }
 
     boolean gotDoubtfulVote(long term) {
         return doubtfulTerm == term;
     }
 
+    /** From now on no promise leaves this voter, and none reaches it. */
+    void silence() {
+        silenced = true;
+    }
+
+    /** How often Ratis has tried to ask for a vote. */
+    long voteRequests() {
+        return voteRequests.get();
+    }
+
     /** Hands a message from another voter to Ratis. It blocks while the log is synced. */
-    Envelope receive(Envelope message, RaftServer server) throws IOException {
+    Envelope receive(Envelope message, RaftServer server, long ownTerm) throws IOException {
         MessageLite reply = switch (message.kind()) {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf());
@@ -74,20 +86,22 @@ final class PeersRpc implements RaftServerRpc {
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf());
-                requireMayFollow(request.getLeaderTerm());
+                requireMayFollow(request.getLeaderTerm(), ownTerm);
                 yield server.appendEntries(request);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.protobuf());
-                requireMayFollow(request.getLeaderTerm());
+                requireMayFollow(request.getLeaderTerm(), ownTerm);
                 yield server.installSnapshot(request);
             }
         };
-        return new Envelope(message.kind(), reply.toByteArray(), message.kind() == Kind.VOTE && inDoubt.getAsBoolean());
+        requireRunning();
+        return new Envelope(message.kind(), reply.toByteArray(), message.kind() == Kind.VOTE && gate.isInDoubt(machine.lastChangeIndex()));
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        voteRequests.incrementAndGet();
         requireMayVote(request);
         Envelope reply = call(request.getServerRequest(), Kind.VOTE, request);
         if (reply.inDoubt() && !request.getPreVote()) {
@@ -104,6 +118,9 @@ final class PeersRpc implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (machine.mendSnapshot()) {
+            throw new IOException("This part was read from a damaged snapshot");
+        }
         return InstallSnapshotReplyProto.parseFrom(
                 call(request.getServerRequest(), Kind.SNAPSHOT, request).protobuf());
     }
@@ -138,8 +155,15 @@ final class PeersRpc implements RaftServerRpc {
     @Override
     public void close() {}
 
-    private void requireMayFollow(long term) throws IOException {
-        if (!gate.mayFollow(term)) {
+    private void requireRunning() throws IOException {
+        if (silenced) {
+            throw new IOException("This voter is closing its log");
+        }
+    }
+
+    /** Ratis itself refuses a leader of an earlier term than its own, and its answer makes that leader give way. */
+    private void requireMayFollow(long term, long ownTerm) throws IOException {
+        if (!gate.mayFollow(term) && !(gate.isOpen() && term < ownTerm)) {
             throw new IOException("This voter has restarted, and cannot follow term %d yet".formatted(term));
         }
     }
@@ -153,13 +177,16 @@ final class PeersRpc implements RaftServerRpc {
     }
 
     private Envelope call(RaftRpcRequestProto header, Kind kind, MessageLite request) throws IOException {
+        requireRunning();
         try {
-            return peers.call(
+            Envelope reply = peers.call(
                             header.getReplyId().toStringUtf8(),
                             RAFT,
                             new Envelope(kind, request.toByteArray(), false),
                             kind == Kind.SNAPSHOT ? SNAPSHOT_CALL_MILLIS : CALL_MILLIS)
                     .get();
+            requireRunning();
+            return reply;
         } catch (ExecutionException e) {
             throw new IOException(TidewaterException.from(e).getMessage(), e);
         } catch (InterruptedException e) {

@@ -1,5 +1,9 @@
 package io.tidewater.control.raft;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import io.tidewater.control.state.Change;
+import io.tidewater.core.Deadline;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.spi.cluster.Member;
@@ -20,7 +24,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -54,6 +57,11 @@ final class RaftMember implements AutoCloseable {
     /** A leader whose disk hangs still sends heartbeats, so it must give way by itself if a commit takes this long. */
     private static final long COMMIT_MILLIS = 3_000;
 
+    /** A candidate asks for votes at least once in an election's time. */
+    private static final long MUTE_CANDIDATE_MILLIS = 3 * Timing.ELECTION_MILLIS;
+
+    private static final long CHECK_MILLIS = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
 
     private final ClientId clientId = ClientId.randomId();
@@ -65,13 +73,21 @@ final class RaftMember implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
 
-    RaftMember(String self, List<String> voters, Path directory, Peers peers, long snapshotEvery, Runnable onRoleChange)
+    // Owned by the caller of check.
+    private long checkedAtMillis = Deadline.nowMillis();
+    private long voteRequestsSeen;
+    private long muteMillis;
+
+    RaftMember(String self, List<String> voters, VoterGate gate, Path directory, Peers peers, long snapshotEvery, Runnable onRoleChange)
             throws IOException {
         this.voters = voters;
-        gate = new VoterGate(self, voters);
-        machine = new Machine(directory.resolve("incarnation"), onRoleChange);
-        rpc = new PeersRpc(peers, gate, () -> gate.isInDoubt(machine.lastChangeIndex()));
-        Files.createDirectories(directory);
+        this.gate = gate;
+        Path incarnation = Files.createDirectories(directory).resolve("incarnation");
+        RatisFiles files = new RatisFiles(directory, directory.resolve(GROUP_ID.getUuid() + "/current"));
+        files.settleVoters(voters, Files.exists(incarnation));
+        files.raiseTerm(gate.floorTerm());
+        machine = new Machine(incarnation, onRoleChange);
+        rpc = new PeersRpc(peers, gate, machine);
         Parameters parameters = new Parameters();
         parameters.put(PeersRpcType.RPC_PARAMETER, rpc, PeersRpc.class);
         server = RaftServer.newBuilder()
@@ -114,6 +130,11 @@ final class RaftMember implements AutoCloseable {
                 .toList();
     }
 
+    /** Whether the term on the disk is below that of the log's last entry. */
+    boolean hasLostTerm() {
+        return division.getInfo().getCurrentTerm() < standing().end().term();
+    }
+
     VoterGate gate() {
         return gate;
     }
@@ -122,8 +143,49 @@ final class RaftMember implements AutoCloseable {
         return machine.state();
     }
 
-    boolean isAlive() {
-        return division.getInfo().isAlive();
+    /** Fails if Ratis has stopped working, so that the folder must be opened again. One thread calls it, and often. */
+    void check() throws IOException {
+        Throwable failure = machine.logFailure();
+        if (failure != null) {
+            throw new IOException("Its log could not be written: " + failure.getMessage(), failure);
+        }
+        if (!division.getInfo().isAlive()) {
+            throw new IOException("Ratis has shut down, as it does when its disk fails");
+        }
+        if (Deadline.nowMillis() - checkedAtMillis < CHECK_MILLIS) {
+            return;
+        }
+        checkedAtMillis = Deadline.nowMillis();
+        // A candidate that cannot write its new term ends its election, and never begins another.
+        long requests = rpc.voteRequests();
+        muteMillis = division.getInfo().isCandidate() && requests == voteRequestsSeen ? muteMillis + CHECK_MILLIS : 0;
+        voteRequestsSeen = requests;
+        if (muteMillis >= MUTE_CANDIDATE_MILLIS) {
+            throw new IOException("Its election has broken off, as it does when its disk is full");
+        }
+        if (division.getInfo().isLeader()) {
+            machine.mendSnapshot();
+        }
+    }
+
+    /** Stops Ratis, and says whether the gate now knows all that it has promised, and so can serve the next run. */
+    boolean closeRemembering() throws IOException {
+        boolean alive = division.getInfo().isAlive();
+        try {
+            if (alive) {
+                rpc.silence();
+                RaftLog log = division.getRaftLog();
+                TermIndex synced = log.getTermIndex(log.getFlushIndex());
+                gate.remember(
+                        division.getInfo().getCurrentTerm(),
+                        synced == null
+                                ? standing().end()
+                                : Standing.LogEnd.of(synced.getTerm(), synced.getIndex()));
+            }
+        } finally {
+            close();
+        }
+        return alive;
     }
 
     /** The term in which this voter leads and has applied all earlier terms' entries, or 0. */
@@ -155,11 +217,13 @@ final class RaftMember implements AutoCloseable {
                 Math.max(division.getInfo().getCurrentTerm(), gate.floorTerm()),
                 last == null ? Standing.LogEnd.EMPTY : Standing.LogEnd.of(last.getTerm(), last.getIndex()),
                 machine.incarnation(),
-                goneVoters());
+                goneVoters(),
+                last != null && !holdsState(),
+                !gate.isOpen());
     }
 
     PeersRpc.Envelope receive(PeersRpc.Envelope message) throws IOException {
-        return rpc.receive(message, server);
+        return rpc.receive(message, server, division.getInfo().getCurrentTerm());
     }
 
     /** Completes with whether the change is known to have been committed and applied. */
@@ -216,24 +280,38 @@ final class RaftMember implements AutoCloseable {
         }
     }
 
+    private boolean holdsState() {
+        // In this order, an entry that is applied meanwhile is seen one way or the other.
+        return machine.incarnation() != 0
+                || unapplied().anyMatch(change -> change.incarnation() != 0)
+                || machine.incarnation() != 0;
+    }
+
+    private Stream<Change> unapplied() {
+        RaftLog log = division.getRaftLog();
+        return LongStream.range(division.getInfo().getLastAppliedIndex() + 1, log.getNextIndex())
+                .mapToObj(index -> {
+                    try {
+                        return log.get(index);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .filter(entry -> entry != null && entry.hasStateMachineLogEntry())
+                .map(Machine::changeOf);
+    }
+
     /** A voter that has come back in an entry which is not applied yet, as just after a restart, is not among them. */
     private List<String> goneVoters() {
-        long applied = division.getInfo().getLastAppliedIndex();
+        Stream<Change> unapplied = unapplied();
         Map<String, Member> members = machine.state().members();
         List<String> gone = new ArrayList<>(voters);
         gone.removeIf(voter -> !members.containsKey(voter) || members.get(voter).state() != Member.State.GONE);
-        RaftLog log = division.getRaftLog();
-        try {
-            for (long index = applied + 1; !gone.isEmpty() && index < log.getNextIndex(); index++) {
-                LogEntryProto entry = log.get(index);
-                if (entry != null && entry.hasStateMachineLogEntry()) {
-                    Machine.changeOf(entry).members().stream()
-                            .filter(member -> member.state() != Member.State.GONE)
-                            .forEach(member -> gone.remove(member.id()));
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!gone.isEmpty()) {
+            unapplied
+                    .flatMap(change -> change.members().stream())
+                    .filter(member -> member.state() != Member.State.GONE)
+                    .forEach(member -> gone.remove(member.id()));
         }
         return gone;
     }

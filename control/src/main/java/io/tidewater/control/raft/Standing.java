@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param incarnation that its log belongs to, or 0 if it has not seen one
  * @param gone the voters that its state shows an operator to have declared gone
+ * @param blank whether its log has entries, and none of them holds a state
+ * @param joining whether it has taken no part yet since it started
  */
-record Standing(long term, LogEnd end, long incarnation, List<String> gone) {
+record Standing(long term, LogEnd end, long incarnation, List<String> gone, boolean blank, boolean joining) {
     /** The last entry of a Raft log. Logs compare by it. */
     record LogEnd(long term, long index) implements Comparable<LogEnd> {
         static final LogEnd EMPTY = new LogEnd(0, -1);

@@ -1,5 +1,8 @@
 package io.tidewater.control.raft;
 
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Trouble;
+import java.util.regex.Pattern;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
@@ -57,9 +60,16 @@ public final class Voter implements AutoCloseable {
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
     private static final long HANDOVER_POLL_MILLIS = 10;
-    private static final long REOPEN_MILLIS = 5_000;
+    private static final long REOPEN_MILLIS = 2_000;
+
+    /** A voter counts as working again once its log has been open for this long. */
+    private static final long MENDED_MILLIS = 10_000;
+
     private static final int MAX_QUEUED_MESSAGES = 64;
     private static final int PROBE_BYTES = 2 << 20;
+
+    /** Java has no types for these. A disk that is full may have room again by the time that it is probed. */
+    private static final Pattern NOT_DAMAGE = Pattern.compile("already locked|No space left|quota exceeded");
 
     /**
      * A term in which this voter leads.
@@ -90,6 +100,7 @@ public final class Voter implements AutoCloseable {
     /** Released when the connection to the leader breaks, and on close. */
     private final Semaphore alarm = new Semaphore(0);
 
+    private final Trouble failing;
     private final Thread watcher;
     private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
@@ -106,6 +117,7 @@ public final class Voter implements AutoCloseable {
         this.leaderWatch = new LeaderWatch(peers);
         this.snapshotEvery = snapshotEvery;
         this.onRoleChange = onRoleChange;
+        this.failing = context.background().trouble("Voting in the controller", Background.NO_TABLE);
         watcher = Thread.ofPlatform().name("raft-watcher").daemon().unstarted(this::watch);
     }
 
@@ -286,49 +298,63 @@ public final class Voter implements AutoCloseable {
     }
 
     private void watch() {
+        VoterGate gate = new VoterGate(self, voters);
         while (!closed) {
             try {
-                boolean outdated;
-                try (RaftMember opened = open()) {
-                    member = opened;
-                    try {
-                        outdated = attend(opened);
-                    } finally {
-                        member = null;
+                RaftMember opened = open(gate);
+                member = opened;
+                boolean outdated = false;
+                try {
+                    outdated = attend(opened);
+                } finally {
+                    member = null;
+                    gate = new VoterGate(self, voters);
+                    if (opened.closeRemembering() && !outdated) {
+                        gate = opened.gate();
                     }
                 }
                 if (outdated) {
-                    setAside("it is from before the cluster was restored");
+                    setAside("another voter has the cluster's later state");
                 }
             } catch (IOException | RuntimeException e) {
                 trouble = "voter %s to be able to use %s: %s".formatted(self, directory, e);
-                LOG.error("The controller's voter has stopped, and will start again", e);
+                failing.failed(e);
                 firstRound.complete(null);
                 awaitAlarm(REOPEN_MILLIS);
             }
         }
     }
 
-    /** Returns true if the log is from an earlier incarnation, and false on close. */
+    /** Returns true if the log is of another history, and false on close. */
     private boolean attend(RaftMember current) throws IOException {
+        Deadline mended = Deadline.afterMillis(MENDED_MILLIS);
         while (!closed) {
-            if (!current.isAlive()) {
-                throw new IOException("Ratis has shut down, as it does when its disk fails");
+            current.check();
+            if (mended.hasPassed()) {
+                failing.succeeded();
             }
-            if (current.gate().needsAnswers(current.standing().end())) {
+            Standing own = current.standing();
+            if (current.gate().needsAnswers(own.end())) {
                 Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
                 answers.put(self, current.standing());
-                if (VoterGate.isOutdated(current.standing(), answers.values())) {
+                if (isOutdated(current, answers)) {
                     return true;
                 }
                 current.gate().hear(answers);
                 firstRound.complete(null);
                 awaitAlarm(ROUND_MILLIS);
+            } else if (own.blank()
+                    && isOutdated(current, ask(voters, STANDING, Empty.VALUE))) {
+                return true;
             } else {
                 watchLeader(current);
             }
         }
         return false;
+    }
+
+    private static boolean isOutdated(RaftMember current, Map<String, Standing> answers) {
+        return VoterGate.isOutdated(current.standing(), answers.values());
     }
 
     private void watchLeader(RaftMember current) throws IOException {
@@ -380,13 +406,14 @@ public final class Voter implements AutoCloseable {
         return answers;
     }
 
-    private RaftMember open() throws IOException {
+    private RaftMember open(VoterGate gate) throws IOException {
         try {
-            RaftMember opened = new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+            RaftMember opened = new RaftMember(self, voters, gate, directory, peers, snapshotEvery, onRoleChange);
             List<Path> overtaken = opened.overtakenSegments();
-            if (overtaken.isEmpty()) {
+            if (overtaken.isEmpty() && !opened.hasLostTerm()) {
                 return opened;
             }
+            gate.remember(opened.standing().end().term(), Standing.LogEnd.EMPTY);
             opened.close();
             for (Path segment : overtaken) {
                 Files.deleteIfExists(segment);
@@ -397,7 +424,7 @@ public final class Voter implements AutoCloseable {
             }
             setAside("it is damaged: " + e);
         }
-        return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+        return new RaftMember(self, voters, gate, directory, peers, snapshotEvery, onRoleChange);
     }
 
     /**
@@ -411,7 +438,7 @@ public final class Voter implements AutoCloseable {
                     || cause instanceof FileNotFoundException
                     || cause instanceof OverlappingFileLockException
                     || cause instanceof UnsupportedOperationException
-                    || String.valueOf(cause.getMessage()).contains("already locked")) {
+                    || NOT_DAMAGE.matcher(String.valueOf(cause.getMessage())).find()) {
                 return false;
             }
         }

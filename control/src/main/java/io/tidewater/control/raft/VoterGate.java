@@ -40,10 +40,24 @@ final class VoterGate {
         excused.add(voter);
     }
 
-    /** Whether this voter's log is from before a restore, and so must never be compared with the others'. */
+    /**
+     * Whether this voter's log may be of another history, and so must never be compared with the others'. It is from before a
+     * restore, or empty voters began it while they waited for a disk that has now come back.
+     */
     static boolean isOutdated(Standing standing, Collection<Standing> all) {
         return standing.incarnation() != 0
-                && all.stream().anyMatch(other -> other.incarnation() > standing.incarnation());
+                ? all.stream().anyMatch(other -> other.incarnation() > standing.incarnation())
+                : standing.blank() && all.stream().anyMatch(other -> other.incarnation() != 0 && other.joining());
+    }
+
+    /** This process remembers what it has promised, so it can open its log again without asking all the others. */
+    synchronized void remember(long term, Standing.LogEnd syncedEnd) {
+        floorTerm = Math.max(floorTerm, term);
+        floorEnd = syncedEnd.compareTo(floorEnd) > 0 ? syncedEnd : floorEnd;
+    }
+
+    synchronized boolean isOpen() {
+        return open;
     }
 
     /** Takes one round of answers, this voter's own among them. All were asked for after this run began. */

@@ -37,7 +37,7 @@ class VoterGateTest {
     /** A candidate syncs its new term before it asks for votes, and a voter that is behind goes on asking for answers. */
     @Test
     void aTermThatBeganAfterItOpenedGetsItsVote() {
-        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of());
+        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of(), false, true);
         gate.hear(Map.of("a", empty, "b", standing(2, 2, 10), "c", standing(2, 2, 9)));
         gate.hear(Map.of("a", empty, "b", standing(3, 2, 10), "c", standing(2, 2, 9)));
 
@@ -45,9 +45,20 @@ class VoterGateTest {
     }
 
     @Test
+    void aDiskThatComesBackWaitsUntilTheEmptyVotersHaveGivenUpTheirOwnLog() {
+        Standing back = new Standing(1, new Standing.LogEnd(1, 30), 1, List.of(), false, true);
+        Standing blank = new Standing(4, new Standing.LogEnd(4, 2), 0, List.of(), true, false);
+        gate.hear(Map.of("a", back, "b", blank, "c", blank));
+
+        assertThat(gate.mayFollow(4)).isFalse();
+        assertThat(VoterGate.isOutdated(blank, List.of(back))).isTrue();
+        assertThat(VoterGate.isOutdated(blank, List.of(standing(4, 4, 3)))).as("a follower that lags").isFalse();
+    }
+
+    @Test
     void aLogFromBeforeARestoreCountsForNothing() {
         Standing outdated = standing(9, 9, 900);
-        Standing restored = new Standing(1, new Standing.LogEnd(1, 5), 2, List.of());
+        Standing restored = new Standing(1, new Standing.LogEnd(1, 5), 2, List.of(), false, false);
         gate.hear(Map.of("a", restored, "b", restored, "c", outdated));
 
         assertThat(gate.waitingFor()).containsExactly("c");
@@ -55,7 +66,7 @@ class VoterGateTest {
 
     @Test
     void losingAMajorityOfDisksLeavesDoubtUntilTheNextChange() {
-        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of());
+        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of(), false, true);
         gate.hear(Map.of("a", empty, "b", empty, "c", standing(3, 3, 30)));
 
         assertThat(gate.isInDoubt(30)).isTrue();
@@ -63,6 +74,6 @@ class VoterGateTest {
     }
 
     private static Standing standing(long term, long lastTerm, long lastIndex) {
-        return new Standing(term, new Standing.LogEnd(lastTerm, lastIndex), 1, List.of());
+        return new Standing(term, new Standing.LogEnd(lastTerm, lastIndex), 1, List.of(), false, false);
     }
 }

@@ -1,0 +1,61 @@
+package io.tidewater.control.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+
+/**
+ * Puts right the two small files that Ratis keeps without a checksum, before it opens a voter's folder.
+ *
+ * @param current Ratis's folder in that one
+ */
+record RatisFiles(Path directory, Path current) {
+    /**
+     * The voters' IDs are fixed for a cluster's life, and as leader Ratis would commit a damaged list. So its own is never
+     * read, and a checked one shows that the settings have not changed since the folder became a cluster's.
+     */
+    void settleVoters(List<String> voters, boolean founded) throws IOException {
+        Path file = directory.resolve("voters");
+        String wanted = String.join(",", voters);
+        String kept = votersIn(file);
+        if (!kept.equals(wanted)) {
+            if (founded && !kept.isEmpty()) {
+                throw new UnsupportedOperationException(
+                        "This cluster's voters are %s, so cluster.voters cannot name %s".formatted(kept, wanted));
+            }
+            CheckedFile.write(file, wanted.getBytes(UTF_8));
+        }
+        Files.deleteIfExists(current.resolve("raft-meta.conf"));
+    }
+
+    /**
+     * On a full disk Ratis replaces its term and vote by an empty file. That is no worse than an old disk, so the log is
+     * kept. The gate allows no vote in the term that is written here.
+     */
+    void raiseTerm(long term) throws IOException {
+        Path file = current.resolve("raft-meta");
+        if (Files.notExists(file)) {
+            return;
+        }
+        Properties kept = new Properties();
+        kept.load(new StringReader(Files.readString(file)));
+        if (Files.size(file) == 0 || Long.parseLong(kept.getProperty("term")) < term) {
+            CheckedFile.replace(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(UTF_8));
+        }
+    }
+
+    private static String votersIn(Path file) throws IOException {
+        try {
+            return new String(CheckedFile.read(file), UTF_8);
+        } catch (NoSuchFileException | ChecksumException _) {
+            return "";
+        }
+    }
+}
