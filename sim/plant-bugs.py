@@ -128,6 +128,12 @@ RESTORE_BUGS = {
     "restore-outruns-leases": ("Founding", "restoring ? times.outlastMillis() : 0", "0"),
     "record-is-read-once": ("RecordKeeper", "|| nowMillis >= checkAtMillis", ""),
 }
+ERA_BUGS = {
+    "backup-reuses-epochs": ("Founding", "found.isPlanted() ? found.takenUpAt(wallClock.instant()) : found", "found"),
+    "backup-ignores-its-age": ("ClusterRecord", "epochCeiling + sinceBackup", "0"),
+    "restore-creates-every-table": ("RecordKeeper", "next.createdTables().contains(table.id())", "true"),
+    "missing-record-is-a-first-start": ("Founding", "records.showsTables()", "false"),
+}
 SURVIVOR_BUGS = {
     "adopts-a-later-incarnation": ("NodeCatalog", "incarnation.require(tableId, pointer);", ""),
 }
@@ -137,6 +143,7 @@ VOUCHING_SIMULATION = "io.tidewater.log.sim.VouchingSimulation"
 CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
 LEASE_SIMULATION = "io.tidewater.control.leader.LeaseSimulation"
 RESTORE_SIMULATION = "io.tidewater.sim.RestoreSimulation"
+ERA_SIMULATION = "io.tidewater.sim.EraSimulation"
 BUGS = {
     name: (module, simulation, *bug)
     for module, simulation, bugs in [
@@ -148,6 +155,7 @@ BUGS = {
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
         ("reads", "io.tidewater.reads.mirror.RoundsTest", MIRROR_BUGS),
         ("control", RESTORE_SIMULATION, RESTORE_BUGS),
+        ("control", ERA_SIMULATION, ERA_BUGS),
         ("lake", RESTORE_SIMULATION, SURVIVOR_BUGS),
     ]
     for name, bug in bugs.items()

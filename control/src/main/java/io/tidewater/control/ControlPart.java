@@ -124,7 +124,7 @@ public final class ControlPart implements AutoCloseable {
                 context.peers(),
                 voters,
                 logIncarnation,
-                new RecordCheck(store));
+                new RecordCheck(store, self.runId()));
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(

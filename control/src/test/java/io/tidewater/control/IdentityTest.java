@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.control.leader.Timing;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
+import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.testing.MemoryObjectStore;
@@ -182,6 +184,27 @@ class IdentityTest extends ClusterFixture {
         // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
         backup = nodes.record();
         assertThat(restore(backup, Instant.now().minusSeconds(100))).isGreaterThan(backup.epochCeiling() + 100);
+    }
+
+    @Test
+    void aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain() {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.part("n4").putCredential("key", "hash", soon()));
+        try (ControlPart old = nodes.cutOff("n4")) {
+            nodes.start("n4");
+            get(nodes.cluster("n4").refresh(soon()));
+
+            get(nodes.part("n1").removeCredential("key", soon()));
+            assertThat(old.cluster().holdsLease()).isFalse();
+
+            get(nodes.part("n1").putCredential("key", "hash", soon()));
+            Deadline end = Deadline.afterMillis(3 * Timing.STORE_POLL_MILLIS);
+            await(
+                    "it has asked the store again",
+                    () -> end.hasPassed() || old.cluster().holdsLease());
+            assertThat(old.cluster().holdsLease()).isFalse();
+        }
     }
 
     /** Returns the first epoch. */

@@ -122,6 +122,14 @@ final class TestCluster implements AutoCloseable {
         running.put(id, new Running(node, part));
     }
 
+    /** The node goes on with the store alone, and its caller closes it. Its ID next starts on another port. */
+    ControlPart cutOff(String id) {
+        Running node = running.remove(id);
+        node.node().close();
+        ports.remove(id);
+        return node.part();
+    }
+
     /** Closes the sockets first, so that the others see a crash. */
     void kill(String id) {
         Running node = running.remove(id);

@@ -1,12 +1,10 @@
 package io.tidewater.control;
 
-import static io.tidewater.spi.testing.Waiting.await;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.apache.ratis.util.FileUtils;
-import java.util.ArrayList;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -18,9 +16,11 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -271,9 +271,11 @@ class VoterDiskTest extends ClusterFixture {
     }
 
     private void awaitTrouble(List<String> voters, String text) {
-        await("a voter says " + text, () -> voters.stream()
-                .map(voter -> nodes.part(voter).describe().votingTrouble())
-                .anyMatch(trouble -> trouble != null && trouble.contains(text)));
+        await(
+                "a voter says " + text,
+                () -> voters.stream()
+                        .map(voter -> nodes.part(voter).describe().votingTrouble())
+                        .anyMatch(trouble -> trouble != null && trouble.contains(text)));
     }
 
     private Path raftFile(String voter, String name) throws IOException {
@@ -284,8 +286,10 @@ class VoterDiskTest extends ClusterFixture {
     private List<Path> raftFiles(String voter, String pattern) throws IOException {
         try (Stream<Path> groups = Files.list(root.resolve(voter).resolve("control"))) {
             Path group = groups.filter(Files::isDirectory).findFirst().orElseThrow();
-            try (Stream<Path> files = Stream.concat(Files.list(group.resolve("current")), Files.list(group.resolve("sm")))) {
-                return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+            try (Stream<Path> logs = Files.list(group.resolve("current"));
+ Stream<Path> snapshots = Files.list(group.resolve("sm"))) {
+ return Stream.concat(logs, snapshots).filter(file -> file.getFileName().toString().matches(pattern))
+                        .toList();
             }
         }
     }

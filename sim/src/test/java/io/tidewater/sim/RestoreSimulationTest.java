@@ -7,4 +7,9 @@ class RestoreSimulationTest {
     void survivorsAndSecondClustersLoseNoRow() {
         RestoreSimulation.SEEDS.runFromProperties(30);
     }
+
+    @Test
+    void backupsAndMissingObjectsLoseNoRowAndReuseNoName() {
+        EraSimulation.SEEDS.runFromProperties(30);
+    }
 }

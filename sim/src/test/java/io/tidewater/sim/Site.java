@@ -24,11 +24,15 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.time.Instant;
-import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -37,12 +41,15 @@ import java.util.Map;
  * other node, which commits through a production {@link NodeCatalog} and waits for its boundary.
  */
 final class Site implements RecordKeeper.Leader {
-    private static final TableDefinition TABLE = Tables.readings(1);
+    static final TableDefinition TABLE = Tables.readings(1);
     /** A controller that has been without trouble for this long has had time to erase any claim. */
     private static final long LIVE_AFTER_MILLIS = 12_000;
 
     final Map<String, String> voters;
     final Map<String, String> places;
+
+    /** Of the rows that it has called durable. */
+    final List<Long> positions = new ArrayList<>();
 
     private final Scheduler scheduler;
     private final SharedStore store;
@@ -60,7 +67,6 @@ final class Site implements RecordKeeper.Leader {
     private long pausedUntilMillis;
     private long checkedLeaseUntilMillis;
     private int epoch;
-    private int durableRows;
 
     Site(
             Scheduler scheduler,
@@ -75,11 +81,22 @@ final class Site implements RecordKeeper.Leader {
         catalog = LoneTable.newCatalog(store, threads, new Incarnation(this::incarnation, _ -> {}));
         Cluster unregistered = (Cluster) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> ClusterState.UNKNOWN);
-        tables = new StoredTables(unregistered, null, catalog, Tables.settings(), () -> {});
+        NodeContext node =
+                new NodeContext("n4", 1, Path.of(""), 1, 1L << 30, new Settings(Map.of()), new Metrics(), null);
+        tables = new StoredTables(unregistered, node, catalog, Tables.settings(), () -> {});
         keeper = newKeeper();
         scheduler.every(20, 100, this::stepKeeper);
         scheduler.every(500, 1_500, this::renewLease);
         scheduler.every(1_000, 6_000, this::write);
+    }
+
+    static Instant wallClock(Scheduler scheduler) {
+        return Instant.parse("2027-01-01T00:00:00Z").plusMillis(scheduler.now());
+    }
+
+    /** How many rows the table has in the store. */
+    long storedRows() {
+        return tables.durableEnds(TABLE.id(), soon()).getFirst().recordNumber();
     }
 
     long incarnation() {
@@ -87,7 +104,7 @@ final class Site implements RecordKeeper.Leader {
     }
 
     boolean hasDurableRows() {
-        return durableRows > 0;
+        return !positions.isEmpty();
     }
 
     boolean isLive() {
@@ -158,7 +175,9 @@ final class Site implements RecordKeeper.Leader {
 
     @Override
     public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
-        tables.create(TABLE, record.incarnation(), soon());
+        if (record.tables().isEmpty()) {
+            tables.create(TABLE, record.incarnation(), soon());
+        }
         tables.define(TABLE, record.incarnation(), soon());
         Map<Long, TablePlacement> placed = Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n4", 1));
         state = new ControlState(
@@ -197,7 +216,7 @@ final class Site implements RecordKeeper.Leader {
                 voters,
                 RestoreSimulation.TIMES,
                 scheduler::now,
-                InstantSource.fixed(Instant.EPOCH),
+                () -> wallClock(scheduler),
                 scheduler.random()));
     }
 
@@ -228,7 +247,7 @@ final class Site implements RecordKeeper.Leader {
         if (incarnation() == 0 || scheduler.now() < Math.max(pausedUntilMillis, cutUntilMillis)) {
             return;
         }
-        long position = Position.of(epoch, durableRows + 1);
+        long position = Position.of(epoch, positions.size() + 1);
         boolean committed = commit(position);
         try {
             catalog.refresh(TABLE.id(), soon());
@@ -240,7 +259,7 @@ final class Site implements RecordKeeper.Leader {
             Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
                     committed,
                     () -> "Incarnation %d calls a row durable that is not in the store".formatted(incarnation()));
-            durableRows++;
+            positions.add(position);
         }
     }
 

@@ -162,6 +162,11 @@ final class Admissions {
                 .forEach(member -> {
                     Member known = draft.members().get(member.id());
                     if (known == null || known.runId() != member.runId() || known.state() == Member.State.GONE) {
+                        // A new run at the same address shows that the old one has ended. One elsewhere does not.
+                        if (known != null && !known.nativeAddress().equals(member.nativeAddress())) {
+                            draft.setLedger(draft.ledger()
+                                    .withDisplaced(draft.ledger().displaced().with(known.runId(), member.runId())));
+                        }
                         boolean draining = draft.ledger().draining().contains(member.id());
                         draft.members()
                                 .put(

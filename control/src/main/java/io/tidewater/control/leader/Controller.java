@@ -222,9 +222,10 @@ public final class Controller {
         return adoption.done();
     }
 
-    /** The store has this record's epoch ceiling and ID. */
+    /** The store has this record's epoch ceiling, ID and displaced runs. */
     public void recordStored(ClusterRecord record) {
         stored = record;
+        leases.recordStored(record.displacedRuns(), nowMillis);
         planWanted = true;
     }
 
@@ -313,7 +314,7 @@ public final class Controller {
             awaited |= decide(draft, planner);
         }
         if (adopting || waitingFor == null) {
-            leases.record(draft);
+            leases.record(draft, nowMillis);
         }
         Change change = draft.toChange();
         if (awaited || isProofDue() || !waiters.isEmpty() || change.version() != state.version()) {

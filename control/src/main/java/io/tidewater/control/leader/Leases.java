@@ -2,15 +2,18 @@ package io.tidewater.control.leader;
 
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Ledger;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The leader's side of the definitions lease. Every change that commits proves the quorum, and so renews the leases of all
  * nodes that had asked before it was proposed. A change that takes away or alters a meaning is <em>unsettled</em> until no
  * node can serve the earlier one: until every member has it, or their leases have run out. The store grants leases too, so
- * a member that has been silent for hours is waited for like any other.
+ * a member that has been silent for hours is waited for like any other. So is a run that another has displaced, until the
+ * store has stopped renewing its lease and that has run out.
  */
 final class Leases {
     /** Meanings changed in the versions {@code from} to {@code through}, which had committed by {@code atMillis}. */
@@ -23,10 +26,15 @@ final class Leases {
 
     private long provedAtMillis = Contact.NEVER;
     private long proposedFrom;
+    private Ledger.Displaced displaced;
+
+    /** Since when the store's record has been known to name those runs. */
+    private long shutOutAtMillis = Long.MAX_VALUE;
 
     /** A new leader cannot know how long its predecessor has waited, and starts again. */
     Leases(ControlState state, Roster roster, long nowMillis) {
         this.roster = roster;
+        displaced = state.ledger().displaced();
         if (state.ledger().unsettledVersion() != 0) {
             unsettled.add(new Unsettled(state.ledger().unsettledVersion(), state.version(), nowMillis));
         }
@@ -48,16 +56,27 @@ final class Leases {
         if (unsettled.isEmpty()) {
             return false;
         }
-        long confirmed = roster.versionConfirmedByAll();
+        long confirmed = displaced.mayServe() ? 0 : roster.versionConfirmedByAll();
         return unsettled.removeIf(change ->
                 change.through() <= confirmed || nowMillis - change.atMillis() >= DefinitionsLease.WAIT_OUT_MILLIS);
     }
 
     /** Notes in a draft that is otherwise complete what is unsettled. */
-    void record(Draft draft) {
+    void record(Draft draft, long nowMillis) {
+        if (nowMillis - DefinitionsLease.WAIT_OUT_MILLIS >= shutOutAtMillis
+                && draft.ledger().displaced().equals(displaced)) {
+            draft.setLedger(draft.ledger().withDisplaced(new Ledger.Displaced(displaced.runIds(), false)));
+        }
         proposedFrom = changesMeaning(draft) ? draft.base().version() + 1 : 0;
         long oldest = unsettled.isEmpty() ? proposedFrom : unsettled.getFirst().from();
         draft.setLedger(draft.ledger().withUnsettledVersion(oldest));
+    }
+
+    /** The store renews the leases of these runs no more. */
+    void recordStored(List<Long> displacedRuns, long nowMillis) {
+        if (displacedRuns.equals(displaced.runIds())) {
+            shutOutAtMillis = Math.min(shutOutAtMillis, nowMillis);
+        }
     }
 
     void proposed(long nowMillis) {
@@ -67,6 +86,10 @@ final class Leases {
 
     /** The wait runs from here and not from the write to the store, since earlier changes renewed leases after that. */
     void committed(ControlState state, long nowMillis) {
+        if (!state.ledger().displaced().equals(displaced)) {
+            displaced = state.ledger().displaced();
+            shutOutAtMillis = Long.MAX_VALUE;
+        }
         if (proposedFrom != 0) {
             unsettled.add(new Unsettled(proposedFrom, state.version(), nowMillis));
             proposedFrom = 0;

@@ -53,7 +53,7 @@ final class StoreRenewal implements Runnable {
         Grant grant = new Grant(nowMillis(), state.incarnation(), state.version());
         try {
             if (!isOnRecord.test(state)) {
-                return "the store has newer ones, or another cluster";
+                return "the store has newer ones, another cluster, or another node in this one's place";
             }
         } catch (RuntimeException e) {
             return "the store does not answer: " + e.getMessage();

@@ -1,6 +1,5 @@
 package io.tidewater.control.raft;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import java.io.File;
@@ -26,6 +25,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed changes. Ratis's one applying thread writes, and any thread reads.

@@ -96,7 +96,10 @@ final class PeersRpc implements RaftServerRpc {
             }
         };
         requireRunning();
-        return new Envelope(message.kind(), reply.toByteArray(), message.kind() == Kind.VOTE && gate.isInDoubt(machine.lastChangeIndex()));
+        return new Envelope(
+                message.kind(),
+                reply.toByteArray(),
+                message.kind() == Kind.VOTE && gate.isInDoubt(machine.lastChangeIndex()));
     }
 
     @Override

@@ -1,11 +1,9 @@
 package io.tidewater.control.raft;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import io.tidewater.control.state.Change;
-import io.tidewater.core.Deadline;
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
 import java.io.IOException;
@@ -21,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -78,7 +78,14 @@ final class RaftMember implements AutoCloseable {
     private long voteRequestsSeen;
     private long muteMillis;
 
-    RaftMember(String self, List<String> voters, VoterGate gate, Path directory, Peers peers, long snapshotEvery, Runnable onRoleChange)
+    RaftMember(
+            String self,
+            List<String> voters,
+            VoterGate gate,
+            Path directory,
+            Peers peers,
+            long snapshotEvery,
+            Runnable onRoleChange)
             throws IOException {
         this.voters = voters;
         this.gate = gate;
@@ -178,9 +185,7 @@ final class RaftMember implements AutoCloseable {
                 TermIndex synced = log.getTermIndex(log.getFlushIndex());
                 gate.remember(
                         division.getInfo().getCurrentTerm(),
-                        synced == null
-                                ? standing().end()
-                                : Standing.LogEnd.of(synced.getTerm(), synced.getIndex()));
+                        synced == null ? standing().end() : Standing.LogEnd.of(synced.getTerm(), synced.getIndex()));
             }
         } finally {
             close();

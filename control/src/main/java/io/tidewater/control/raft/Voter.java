@@ -1,8 +1,5 @@
 package io.tidewater.control.raft;
 
-import io.tidewater.spi.task.Background;
-import io.tidewater.spi.task.Trouble;
-import java.util.regex.Pattern;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
@@ -13,6 +10,8 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Trouble;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
@@ -39,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -343,8 +343,7 @@ public final class Voter implements AutoCloseable {
                 current.gate().hear(answers);
                 firstRound.complete(null);
                 awaitAlarm(ROUND_MILLIS);
-            } else if (own.blank()
-                    && isOutdated(current, ask(voters, STANDING, Empty.VALUE))) {
+            } else if (own.blank() && isOutdated(current, ask(voters, STANDING, Empty.VALUE))) {
                 return true;
             } else {
                 watchLeader(current);

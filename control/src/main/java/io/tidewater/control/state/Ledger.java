@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,34 +29,65 @@ public record Ledger(
         @Nullable Pending pending,
         List<Long> finished,
         long unsettledVersion,
-        Map<String, String> places) {
-    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of());
+        Map<String, String> places,
+        Displaced displaced) {
+    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE);
 
     /** A request that finished within this many versions is still among {@link #finished}. */
     public static final int MAX_FINISHED = 128;
 
     public record Pending(long requestId, Command.Edit edit) {}
 
+    /**
+     * The latest runs that lost their node's ID to a run at another address. They may be alive, and no member any more.
+     *
+     * @param mayServe whether one of them may still hold a lease
+     */
+    public record Displaced(List<Long> runIds, boolean mayServe) {
+        static final Displaced NONE = new Displaced(List.of(), false);
+
+        private static final int MAX_RUNS = 128;
+
+        /** The run that comes may be one that was displaced before. */
+        public Displaced with(long goingRunId, long comingRunId) {
+            return new Displaced(
+                    Stream.concat(Stream.of(goingRunId), runIds.stream().filter(id -> id != comingRunId))
+                            .limit(MAX_RUNS)
+                            .toList(),
+                    true);
+        }
+    }
+
     public Ledger {
+        displaced = Objects.requireNonNullElse(displaced, Displaced.NONE);
         places = Objects.requireNonNullElse(places, Map.of());
     }
 
     public Ledger withPlaces(Map<String, String> changed) {
         Map<String, String> next = new TreeMap<>(places);
         next.putAll(changed);
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, next);
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, next, displaced);
+    }
+
+    public Ledger withDisplaced(Displaced value) {
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places, value);
     }
 
     public Ledger withClusterId(long value) {
-        return new Ledger(value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places);
+        return new Ledger(
+                value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places, displaced);
     }
 
     public Ledger withEpochCeiling(int value) {
-        return new Ledger(clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion, places);
+        return new Ledger(
+                clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion, places, displaced);
     }
 
     public Ledger withLogsDiscarded() {
-        return new Ledger(clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion, places);
+        return new Ledger(
+                clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion, places, displaced);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -66,15 +98,25 @@ public record Ledger(
             next.remove(nodeId);
         }
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion, places);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                List.copyOf(next),
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced);
     }
 
     public Ledger withPending(@Nullable Pending value) {
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion, places);
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion, places, displaced);
     }
 
     public Ledger withUnsettledVersion(long value) {
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places);
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places, displaced);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -86,6 +128,14 @@ public record Ledger(
         List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
         next.add(requestId);
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion, places);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                null,
+                List.copyOf(next),
+                unsettledVersion,
+                places,
+                displaced);
     }
 }

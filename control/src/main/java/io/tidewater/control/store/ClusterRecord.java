@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param places by ID, where those voters last ran: see {@link Place}. Records before release 0.4.0 have none
  * @param createdTables tables whose first version may still have to be written. Every other one has had a pointer
  * @param backedUpAtSecond if not 0, this is the record of a backup of that Unix time, which no cluster has taken up yet
+ * @param displacedRuns those whose leases this record does not renew, since other runs have their nodes' IDs
  */
 public record ClusterRecord(
         int formatVersion,
@@ -39,12 +40,27 @@ public record ClusterRecord(
         long claim,
         Map<String, String> places,
         List<Long> createdTables,
-        long backedUpAtSecond) {
+        long backedUpAtSecond,
+        List<Long> displacedRuns) {
     public static final int FORMAT_VERSION = 1;
 
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = new ClusterRecord(
-            FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of(), 0, Map.of(), 0, Map.of(), List.of(), 0);
+            FORMAT_VERSION,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            0,
+            Map.of(),
+            0,
+            Map.of(),
+            List.of(),
+            0,
+            List.of());
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -59,6 +75,7 @@ public record ClusterRecord(
     private static final int MAX_EPOCH_BY_CLOCK = 2_000_000_000;
 
     public ClusterRecord {
+        displacedRuns = Objects.requireNonNullElse(displacedRuns, List.of());
         places = Objects.requireNonNullElse(places, Map.of());
         createdTables = Objects.requireNonNullElse(createdTables, List.of());
         voters = Objects.requireNonNullElse(voters, Map.of());
@@ -100,7 +117,8 @@ public record ClusterRecord(
                 0,
                 state.ledger().places(),
                 created,
-                0);
+                0,
+                state.ledger().displaced().runIds());
     }
 
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
@@ -119,7 +137,8 @@ public record ClusterRecord(
                 0,
                 Map.of(),
                 List.of(),
-                Math.max(1, backedUpAt.getEpochSecond()));
+                Math.max(1, backedUpAt.getEpochSecond()),
+                List.of());
     }
 
     boolean isPlanted() {
@@ -153,7 +172,8 @@ public record ClusterRecord(
                 claim,
                 newPlaces,
                 createdTables,
-                0);
+                0,
+                displacedRuns);
     }
 
     /** The same content, numbered above every version and epoch that can be in use. */
@@ -223,7 +243,8 @@ public record ClusterRecord(
                 newClaim,
                 places,
                 createdTables,
-                backedUpAtSecond);
+                backedUpAtSecond,
+                displacedRuns);
     }
 
     @Override

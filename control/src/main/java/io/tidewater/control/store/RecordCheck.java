@@ -9,18 +9,21 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Whether the store's record has exactly a state's definitions. It blocks, and fails if the store does not answer. */
+/** Whether the store's record has exactly a state's definitions, and lets a run serve them. It blocks, and fails if the store does not answer. */
 public final class RecordCheck implements Predicate<ControlState> {
     private final RecordStore records;
+    private final long runId;
 
-    public RecordCheck(ObjectStore store) {
+    public RecordCheck(ObjectStore store, long runId) {
+        this.runId = runId;
         records = new RecordStore(store);
     }
 
     @Override
     public boolean test(ControlState state) {
-        return matches(
-                records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record(), state);
+        ClusterRecord record =
+                records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record();
+        return matches(record, state) && !record.displacedRuns().contains(runId);
     }
 
     /** The state's pending edit does not count: once the record has it, it may have taken effect elsewhere. */

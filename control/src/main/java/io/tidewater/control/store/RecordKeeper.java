@@ -52,7 +52,7 @@ public final class RecordKeeper {
         /** Goes on from this record, with epochs above {@code epochFloor}. */
         void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
 
-        /** The store has this record's epoch ceiling and ID. */
+        /** The store has this record's epoch ceiling, ID and displaced runs. */
         void recordStored(ClusterRecord record);
 
         /** The pending edit is in the store, or, with a refusal, never can be. */
@@ -154,7 +154,8 @@ public final class RecordKeeper {
             return false;
         }
         if (held.epochCeiling() > state.ledger().epochCeiling()
-                || held.clusterId() != state.ledger().clusterId()) {
+                || held.clusterId() != state.ledger().clusterId()
+                || state.ledger().displaced().mayServe()) {
             leader.recordStored(held);
         }
         Ledger.Pending pending = state.ledger().pending();

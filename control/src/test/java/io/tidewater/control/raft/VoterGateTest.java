@@ -52,7 +52,9 @@ class VoterGateTest {
 
         assertThat(gate.mayFollow(4)).isFalse();
         assertThat(VoterGate.isOutdated(blank, List.of(back))).isTrue();
-        assertThat(VoterGate.isOutdated(blank, List.of(standing(4, 4, 3)))).as("a follower that lags").isFalse();
+        assertThat(VoterGate.isOutdated(blank, List.of(standing(4, 4, 3))))
+                .as("a follower that lags")
+                .isFalse();
     }
 
     @Test

@@ -1,0 +1,16 @@
+# One voter's damaged list expelled a healthy voter
+
+**Found by** an independent tester (a model), on what disks do to the core.
+
+**How it showed.** One bit flipped in a name in `raft-meta.conf`. When that voter next led, it committed the list, and the voter with the real name was out for good.
+
+**Cause.** Ratis keeps the list without a checksum, and each new leader writes its own into the log.
+
+**Fix.** The voters are fixed for a cluster's life, so the file is deleted at each start, and the list comes from the settings and the checksummed log. That would let
+a changed `cluster.voters` change the quorum with no joint step. So the folder has a checked list of its own, and a voter whose settings differ from it says so and takes no part.
+
+**Cost.** One more file in `control/`.
+
+**Not done.** A cluster whose log already holds a wrong list is not mended.
+
+**Tests.** `VoterDiskTest.aFlippedBitInOneVotersListExpelsNobody` and `aVoterDoesNotTakeOtherVotersFromItsSettings`.

@@ -1,0 +1,16 @@
+# A revoked key went on writing through a node that had been replaced
+
+**Found by** an independent tester (a model), on the operator's tools and the lake's upkeep.
+
+**How it showed.** A node hung, and another was started under its ID at another address. The old one woke and went on serving. A revocation returned at once, and the key then wrote rows through the old node.
+
+**Cause.** The controller waits for its members to confirm a change, and the old run was no member any more. But it renewed its lease from the store without end.
+
+**Fix.** Telling the old run to stop is not enough, since it may reach only the store. So the controller notes each run that one at another address displaces, the cluster's record
+names it, and the record renews no lease of such a run. Until a lease's time after the store has that record, every change waits its full time.
+
+**Cost.** For about 11 s after a node has moved to another address, a change of definitions or keys takes 11 s. The record and the controller's state have a new field.
+
+**What is left.** A new run at the same address is taken for proof that the old one has ended. That is false if the address has moved to another machine while the old one lives.
+
+**Test.** `IdentityTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain`.
