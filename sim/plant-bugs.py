@@ -74,7 +74,7 @@ CONTROLLER_BUGS = {
 }
 LEASE_BUGS = {
     "change-ignores-silent-members": ("Roster", "anyMatch(Contact::isDown)", "anyMatch(_ -> false)"),
-    "wait-allows-no-drift": ("Leases", "DefinitionsLease.WAIT_OUT_MILLIS", "DefinitionsLease.MILLIS - 100"),
+    "wait-allows-no-drift": ("Leases", ">= DefinitionsLease.WAIT_OUT_MILLIS", ">= DefinitionsLease.MILLIS - 100"),
     "new-leader-does-not-wait": ("Leases", "if (state.ledger().unsettledVersion() != 0)", "if (false)"),
     "revocation-does-not-wait": ("Leases", "!draft.credentials().equals(draft.base().credentials()) ||", ""),
     "name-passes-too-early": ("Requests", "&& Leases.isUnsettled(draft)", "&& false"),

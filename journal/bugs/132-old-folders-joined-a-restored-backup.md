@@ -13,6 +13,6 @@ has an ID no longer accepts a record without one, since the record always gets t
 
 **Cost.** The record has a new field. A backup that 0.3.0's `restore` planted, and that no cluster has started from, now waits for the operator.
 
-**Not covered.** A hand-made copy of a bucket has the cluster's own ID, so old folders still join a stale one.
+A hand-made copy of a bucket has the cluster's own ID, and needed [a fix of its own](238-nodes-served-on-an-old-copy.md).
 
 **Test.** `IdentityTest.oldFoldersStayOutOfABackupThatIsRestoredInPlace`.

@@ -117,7 +117,7 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        Joining joining = new Joining(context, store, voters, place);
+        Joining joining = new Joining(context, store, tables, voters, place);
         CompletableFuture<Identity> seated = joining.proved();
         ControllerLink link = new ControllerLink(
                 voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER),

@@ -287,8 +287,9 @@ class VoterDiskTest extends ClusterFixture {
         try (Stream<Path> groups = Files.list(root.resolve(voter).resolve("control"))) {
             Path group = groups.filter(Files::isDirectory).findFirst().orElseThrow();
             try (Stream<Path> logs = Files.list(group.resolve("current"));
- Stream<Path> snapshots = Files.list(group.resolve("sm"))) {
- return Stream.concat(logs, snapshots).filter(file -> file.getFileName().toString().matches(pattern))
+                    Stream<Path> snapshots = Files.list(group.resolve("sm"))) {
+                return Stream.concat(logs, snapshots)
+                        .filter(file -> file.getFileName().toString().matches(pattern))
                         .toList();
             }
         }

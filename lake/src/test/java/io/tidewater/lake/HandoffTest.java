@@ -12,6 +12,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.testing.FakeLeader;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -19,6 +20,7 @@ import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
@@ -26,7 +28,9 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -271,6 +275,43 @@ class HandoffTest {
                         .incarnation())
                 .isEqualTo(2);
         cluster.assertAllDurable();
+    }
+
+    @Test
+    void aStoreThatHasGoneBackIsNoticedByTheFolderAndByTheLog() {
+        start(1);
+        cluster.writeDurably(0, 5);
+        Map<String, byte[]> old = copyOfStore();
+        cluster.writeDurably(0, 6);
+        FakeLeader leader = cluster.node(0).leader();
+        List<LogMark> ends = cluster.node(0).lake().durableTables().durableEnds(Tables.ID, deadline());
+        cluster.kill(0);
+        old.forEach((key, bytes) -> cluster.store.put(key, bytes, deadline()));
+
+        cluster.launch(0);
+        LakeCluster.Node node = cluster.node(0);
+        assertThatThrownBy(() -> node.lake().durableTables().requireSeenVersions(deadline()))
+                .hasMessageContaining("is an old copy");
+
+        node.leader().led.addAll(leader.led);
+        node.leader().markDurable(Tables.ID, ends);
+        cluster.publish();
+        cluster.write(0, 7);
+        cluster.sealNow();
+        await(
+                "it is named",
+                () -> node.host().context().background().failing().stream()
+                        .anyMatch(failing -> failing.error().contains("lacks rows that were durable")));
+    }
+
+    private Map<String, byte[]> copyOfStore() {
+        Map<String, byte[]> objects = new HashMap<>();
+        cluster.store
+                .list("", "", deadline())
+                .forEach(entry -> cluster.store
+                        .get(entry.key(), deadline())
+                        .ifPresent(found -> objects.put(entry.key(), found.bytes())));
+        return objects;
     }
 
     @Test

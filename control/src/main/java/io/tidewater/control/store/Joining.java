@@ -4,12 +4,14 @@ import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +27,14 @@ public final class Joining implements AutoCloseable {
     private static final long GLANCE_MILLIS = 2_000;
 
     private static final long READ_MILLIS = 5_000;
+    private static final long COMPARE_MILLIS = 120_000;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 500;
     /** A wrong store stays wrong until someone acts, and each attempt costs requests. */
     private static final long MAX_REFUSED_PAUSE_MILLIS = 30_000;
 
     private final ObjectStore store;
+    private final Supplier<DurableTables> tables;
     private final StoreProof proof;
     private final MembershipFile file;
     private final String place;
@@ -40,7 +44,9 @@ public final class Joining implements AutoCloseable {
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    public Joining(NodeContext context, ObjectStore store, List<String> voters, String place) {
+    public Joining(
+            NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters, String place) {
+        this.tables = tables;
         this.store = store;
         this.place = place;
         this.proof = new StoreProof(store, context.peers(), voters);
@@ -107,6 +113,10 @@ public final class Joining implements AutoCloseable {
                             .formatted(kept.clusterId(), kept.storeAddress(), store.address()));
         }
         if (!hasProof) {
+            // A copy of the store has the cluster's ID too, however old it is.
+            if (kept.clusterId() != 0) {
+                tables.get().requireSeenVersions(Deadline.afterMillis(COMPARE_MILLIS));
+            }
             proof.require();
         }
         return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation(), 0, place);

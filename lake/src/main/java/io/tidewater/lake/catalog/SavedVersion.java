@@ -7,19 +7,23 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A late version of one table on this node's disk, so that recent rows can be read when every node has restarted while
  * the store is down. Any committed version gives exact answers or errors, so it may be old, and it is not synced.
  */
-final class SavedVersion {
+public final class SavedVersion {
+    private static final String FOLDER = "catalog";
     private static final long INTERVAL_MILLIS = 10_000;
 
     /** Parsing takes several times the size. Releases before 0.4.0 saved bounds for every column, without any limit. */
@@ -35,7 +39,26 @@ final class SavedVersion {
     private boolean deleted;
 
     SavedVersion(Path nodeDirectory, long tableId) {
-        file = nodeDirectory.resolve("catalog").resolve(Long.toString(tableId));
+        file = nodeDirectory.resolve(FOLDER).resolve(Long.toString(tableId));
+    }
+
+    /** By table ID, the number of each version that can be read. */
+    public static Map<Long, Long> numbersIn(Path nodeDirectory) {
+        Map<Long, Long> numbers = new HashMap<>();
+        for (File saved : Objects.requireNonNullElse(
+                nodeDirectory.resolve(FOLDER).toFile().listFiles(), new File[0])) {
+            try {
+                Root root = read(saved.toPath()).root();
+                numbers.put(root.table().id(), root.version());
+            } catch (IOException | TidewaterException e) {
+                Trouble.report("Reading " + saved, e);
+            }
+        }
+        return numbers;
+    }
+
+    private static Content read(Path file) throws IOException {
+        return Records.fromBytes(SideFile.VERSION.unwrap(file.toString(), Files.readAllBytes(file)), Content.class);
     }
 
     /**
@@ -69,8 +92,7 @@ final class SavedVersion {
             if (Files.size(file) > Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR) {
                 throw new IOException("It is too large for this node's heap");
             }
-            byte[] bytes = SideFile.VERSION.unwrap(file.toString(), Files.readAllBytes(file));
-            Content content = Records.fromBytes(bytes, Content.class);
+            Content content = read(file);
             catalog.adopt(content.root(), content.manifests());
         } catch (NoSuchFileException _) {
             // The node has never known a version.

@@ -1,10 +1,12 @@
 package io.tidewater.lake.commit;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
@@ -17,6 +19,7 @@ import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -125,6 +128,26 @@ public final class StoredTables implements DurableTables {
         }
         store.objects().put(Keys.dropped(tableId), new byte[0], deadline);
         onDrop.run();
+    }
+
+    @Override
+    public void requireSeenVersions(Deadline deadline) {
+        Threads.inParallel(SavedVersion.numbersIn(node.directory()).entrySet(), seen -> {
+            store.head(seen.getKey(), deadline)
+                    .map(TableStore.Head::pointer)
+                    .filter(pointer -> !pointer.dropped() && pointer.commit().version() < seen.getValue())
+                    .ifPresent(pointer -> {
+                        throw new TidewaterException(
+                                ErrorCode.INVALID_REQUEST,
+                                "%s is an old copy: it has version %d of table %d, and this node has seen version %d; copy the store again, or correct its settings"
+                                        .formatted(
+                                                store.objects().address(),
+                                                pointer.commit().version(),
+                                                seen.getKey(),
+                                                seen.getValue()));
+                    });
+            return seen;
+        });
     }
 
     @Override

@@ -229,6 +229,26 @@ public final class SealQueue {
         return lost;
     }
 
+    /**
+     * A span of a refused seal that starts beyond the catalog's end. The log starts none above its durable mark, so that mark
+     * came from a version which this catalog lacks. Sealing again cannot help, and so is put off. Call it before {@link #settle}.
+     */
+    public Optional<Change.Span> gapAt(Root root, long nowMillis) {
+        Optional<Change.Span> gap = seals.stream()
+                .filter(seal -> !covers(root, seal))
+                .findFirst()
+                .filter(seal -> seal.answeredVersion <= root.version())
+                .flatMap(seal -> seal.spans.stream()
+                        .filter(span -> startsBeyond(root, span))
+                        .findFirst());
+        pausedUntilMillis = gap.isPresent() ? nowMillis + PROBE_MILLIS : pausedUntilMillis;
+        return gap;
+    }
+
+    static boolean startsBeyond(Root root, Change.Span span) {
+        return span.from().recordNumber() > root.recordNumbers()[span.partition()];
+    }
+
     private static boolean covers(Root root, Seal seal) {
         return seal.spans.stream().allMatch(span -> span.to().recordNumber() <= root.recordNumbers()[span.partition()]);
     }

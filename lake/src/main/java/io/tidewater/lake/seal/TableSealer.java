@@ -1,6 +1,9 @@
 package io.tidewater.lake.seal;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Change;
@@ -63,6 +66,7 @@ public final class TableSealer implements AutoCloseable {
     private final Task task;
     private final Trouble uploading;
     private final Trouble committing;
+    private final Trouble matching;
     private final LongAdder lostSeals;
 
     /** Outcomes from other threads: at most a few for each seal in flight. */
@@ -78,6 +82,7 @@ public final class TableSealer implements AutoCloseable {
     // Owned by the task.
     private final SealQueue queue;
     private @Nullable TablePlacement placement;
+    private Change.@Nullable Span gap;
     private boolean awaitsPlace;
 
     /** Held only during a step, unless a seal takes it over. */
@@ -99,6 +104,7 @@ public final class TableSealer implements AutoCloseable {
         Background background = services.node().background();
         this.uploading = background.trouble("Uploading sealed rows", tableId);
         this.committing = background.trouble("Committing sealed rows", tableId);
+        this.matching = background.trouble("Matching the log to the catalog", tableId);
         this.task = background.task("Sealing", tableId, services.threads(), this::step);
         task.wake();
     }
@@ -147,7 +153,7 @@ public final class TableSealer implements AutoCloseable {
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);
         KnownVersion known = services.catalog().newest(tableId);
-        if (latest == null || known == null || state.incarnation() != incarnation) {
+        if (latest == null || known == null) {
             return Task.SLEEP;
         }
         catchUp(latest, known.root());
@@ -203,6 +209,7 @@ public final class TableSealer implements AutoCloseable {
             queue.hurry();
             hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
         }
+        watchForGap(root);
         int lost = queue.settle(root);
         lostSeals.add(lost);
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
@@ -210,6 +217,23 @@ public final class TableSealer implements AutoCloseable {
             markedVersion = root.version();
         }
         placement = latest;
+    }
+
+    private void watchForGap(Root root) {
+        queue.gapAt(root, Threads.nowMillis()).ifPresent(span -> {
+            gap = span;
+            matching.failed(new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s lacks rows that were durable in partition %d, up to position %s, so no later one can be. Is it an old copy?"
+                            .formatted(
+                                    services.catalog().store().objects().address(),
+                                    span.partition(),
+                                    Position.describe(span.from().position()))));
+        });
+        if (gap != null && !SealQueue.startsBeyond(root, gap)) {
+            gap = null;
+            matching.succeeded();
+        }
     }
 
     /** Whether a partition that this node leads or led has entered an epoch other than its first. */
@@ -270,7 +294,7 @@ public final class TableSealer implements AutoCloseable {
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);
         List<Change.Span> spans = Change.Span.of(unsealed.deltas());
-        if (spans.isEmpty() || latest == null || state.incarnation() != incarnation) {
+        if (spans.isEmpty() || latest == null) {
             unsealed.close();
             queue.taken(List.of(), 0, Threads.nowMillis());
             return false;
@@ -357,5 +381,6 @@ public final class TableSealer implements AutoCloseable {
         }
         uploading.close();
         committing.close();
+        matching.close();
     }
 }

@@ -24,6 +24,9 @@ public interface DurableTables {
     /** Closes a dropped table to commits, and deletes its objects once no query uses them. It is safe to repeat. */
     void drop(long tableId, Deadline deadline);
 
+    /** Fails with INVALID_REQUEST if the store has an earlier version of a table than this node has seen, as an old copy has. */
+    default void requireSeenVersions(Deadline deadline) {}
+
     /** By partition, the durable end, with every commit made before this call. */
     default List<LogMark> durableEnds(long tableId, Deadline deadline) {
         List<LogMark> found = new ArrayList<>();

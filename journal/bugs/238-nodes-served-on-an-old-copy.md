@@ -1,0 +1,19 @@
+# Nodes served on an old copy of their bucket, and nothing became durable
+
+**Found by** an independent tester (a model), on the operator's tools and the lake's upkeep. An earlier one had it as a lead.
+
+**How it showed.** A bucket was copied, the cluster ran on for a while, and was then started on the copy. It acknowledged rows that never became durable, and `system.failures` was empty.
+
+**Cause.** A copy has the cluster's ID, which is all that a joining node compared. The logs' durable ends were past the catalog's, so every seal was refused, and a refused seal is normally just a lost race.
+
+**Fix.** There are two guards. A node whose store settings have changed compares the table versions that it has saved with the store's pointers, and does not join if one has gone back.
+That misses a store that goes back under the same name, and the last 10 s before a crash. So the sealer also tells a lost race from a seal that starts beyond the catalog's end,
+names that in `system.failures`, and tries only once a second.
+
+The first guard is not used at every start. It would cost each node a GET for each table, and one old pointer would keep the whole cluster from starting.
+
+**Cost.** One GET for each table on each node, after a change of store settings.
+
+**What is left.** Under the second guard the partition still takes replicated rows until its backlog is full, as in an outage of the store.
+
+**Test.** `HandoffTest.aStoreThatHasGoneBackIsNoticedByTheFolderAndByTheLog`.
