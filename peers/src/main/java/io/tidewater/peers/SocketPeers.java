@@ -14,6 +14,7 @@ import io.tidewater.core.wire.Network;
 import io.tidewater.peers.fanout.TreeFanout;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Network network;
     private final Dispatcher<Caller> dispatcher;
     private final TreeFanout fanout;
+    private final Direct direct = new Direct();
+    private final Detours detours;
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Probes probes = new Probes(this);
     private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
@@ -59,6 +62,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
         this.dispatcher = dispatcher;
         dispatcher.carryLanesOn(network);
         dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
+        this.detours = new Detours(nodeId, direct);
+        detours.serveOn(this);
         this.fanout = new TreeFanout(nodeId, this, network.loops());
     }
 
@@ -72,13 +77,9 @@ public final class SocketPeers implements Peers, AutoCloseable {
         if (nodeId.equals(self.nodeId())) {
             return Deadline.afterMillis(timeoutMillis).bound(dispatcher.callLocally(method, request, self));
         }
-        Connection connection = connection(nodeId, method.lane());
-        if (connection == null) {
-            return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach node " + nodeId)
-                    .withOutcome(Outcome.NOT_WRITTEN)
-                    .toException());
-        }
-        return connection.call(method, request, timeoutMillis);
+        return method.takesDetours()
+                ? detours.call(nodeId, method, request, timeoutMillis)
+                : direct.callDirectly(nodeId, method, request, timeoutMillis);
     }
 
     @Override
@@ -96,6 +97,9 @@ public final class SocketPeers implements Peers, AutoCloseable {
     @Override
     public <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler) {
         dispatcher.serve(method, (request, caller) -> handler.apply(request, caller.nodeId()));
+        if (method.takesDetours()) {
+            detours.accept(method, handler);
+        }
     }
 
     @Override
@@ -181,5 +185,32 @@ public final class SocketPeers implements Peers, AutoCloseable {
                         },
                         threads.loops());
         return fresh.connection();
+    }
+
+    private final class Direct implements Detours.Links {
+        @Override
+        public <Q, R> CompletableFuture<R> callDirectly(String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
+            Connection connection = connection(nodeId, method.lane());
+            if (connection == null) {
+                return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach node " + nodeId)
+                        .withOutcome(Outcome.NOT_WRITTEN)
+                        .toException());
+            }
+            return connection.call(method, request, timeoutMillis);
+        }
+
+        @Override
+        public Collection<String> nodes() {
+            return addresses.keySet();
+        }
+
+        @Override
+        public void checkAlive(String nodeId) {
+            // The probe that failed has already put the control lane to this test.
+            Dialled bulk = lines.get(new Line(nodeId, Method.Lane.BULK));
+            if (bulk != null) {
+                bulk.connection().checkAlive();
+            }
+        }
     }
 }

@@ -5,8 +5,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One kind of request. IDs are fixed for good and come in blocks: clients 1 to 99, controller 100, log 200, lake 300,
  * scans 400, SQL 500, views and search 600, watermarks and forwarding 700, mirrors 800.
+ *
+ * @param takesDetours whether a node's call may go through a third node while the direct link is broken
  */
-public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
+public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Codec<R> response, boolean takesDetours) {
     /** Methods from this ID on are for nodes alone. */
     public static final int FIRST_PEER_ID = 100;
 
@@ -31,6 +33,15 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
         Lane(@Nullable String ownThread) {
             this.ownThread = ownThread;
         }
+    }
+
+    public Method(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
+        this(id, name, lane, request, response, false);
+    }
+
+    /** For work that only one node can do, in calls that need no order and keep nothing for a connection. */
+    public Method<Q, R> withDetours() {
+        return new Method<>(id, name, lane, request, response, true);
     }
 
     public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {

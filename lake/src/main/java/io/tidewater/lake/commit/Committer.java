@@ -39,10 +39,10 @@ public final class Committer implements AutoCloseable {
     public record Verdict(long version, boolean taken) {}
 
     public static final Method<Proposal, Verdict> APPEND =
-            Method.of(300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class);
+            Method.of(300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class).withDetours();
 
     public static final Method<Definition, Verdict> DEFINE =
-            Method.of(301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class);
+            Method.of(301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class).withDetours();
 
     private record Request(Change change, CompletableFuture<Verdict> verdict) {}
 
