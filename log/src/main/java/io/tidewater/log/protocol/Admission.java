@@ -20,6 +20,12 @@ final class Admission {
     /** A follower this full is sent nothing that a quorum can do without. */
     static final float OVERFULL = 1.25f;
 
+    /** A node this full takes nothing from anyone. It is also what one with a full disk reports. */
+    private static final float NO_ROOM = 2;
+
+    /** What a fence takes in the log, at most. */
+    private static final int FENCE_BYTES = 512;
+
     /** Answers that are held back take about 200 bytes each. */
     private static final int MAX_WAITERS = 200_000;
 
@@ -84,19 +90,21 @@ final class Admission {
         if (!local.wal().hasSlack()) {
             return diskFull();
         }
-        Usage table = leadership.partition.table.usage;
+        Table table = leadership.partition.table;
 
         // A batch bigger than a budget has to pass some time, so none counts for more than half of one.
         double added = Math.min(0.5, (double) bytes / limits.backlogBytes());
-        double own = budgetFill() + added;
-        double followers = leadership.followerFill(now) + added;
+        double ownFill = budgetFill();
+        double followerFill = followerFill(leadership, now);
+        double own = admittedFill(ownFill) + added;
+        double followers = admittedFill(followerFill) + added;
         double unreplicated = replicationFill() + Math.min(0.5, (double) bytes / limits.unreplicatedBytes());
-        double compaction = leadership.partition.table.compactionFill;
+        double compaction = table.compactionFill;
         if (Math.max(Math.max(own, followers), Math.max(unreplicated, compaction)) > SHARED) {
-            double allowed = local.shares().allowedFill(producer, table, bytes);
+            double allowed = local.shares().allowedFill(producer, !producer.equals(leadership.unnamed), table, bytes);
             if (own > allowed || followers > allowed) {
                 Cause cause = own > allowed ? Cause.BACKLOG : Cause.FOLLOWERS;
-                return refuse(cause, millisToDrain(Math.max(own, followers) - allowed, now));
+                return refuse(cause, millisToDrain(Math.max(ownFill, followerFill) + added - allowed, now));
             }
             if (compaction > allowed) {
                 return refuse(Cause.COMPACTION, MAX_HINT_MILLIS);
@@ -105,7 +113,9 @@ final class Admission {
                 return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);
             }
         }
-        local.shares().charge(producer, table, bytes);
+        local.shares().chargeProducer(producer, bytes);
+        local.shares().chargeTable(table, bytes);
+        useReserve(Math.max(ownFill, followerFill), bytes);
         leaders.countUnreplicated(bytes);
         return null;
     }
@@ -122,7 +132,11 @@ final class Admission {
         if (!leadership.hasQuorum(local.now())) {
             return noQuorum();
         }
-        return budgetFill() < OVERFULL ? null : refuse(Cause.BACKLOG, millisToDrain(0, local.now()));
+        if (admittedFill(budgetFill()) >= OVERFULL) {
+            return refuse(Cause.BACKLOG, millisToDrain(0, local.now()));
+        }
+        useReserve(budgetFill(), FENCE_BYTES);
+        return null;
     }
 
     Problem noQuorum() {
@@ -135,7 +149,7 @@ final class Admission {
 
     /** What this node tells its leaders. */
     float fill() {
-        return local.wal().hasSlack() ? (float) budgetFill() : OVERFULL;
+        return local.wal().hasSlack() ? (float) budgetFill() : NO_ROOM;
     }
 
     Load tick(long nowMillis) {
@@ -158,6 +172,21 @@ final class Admission {
                 Math.min(1, fill),
                 drainPerSecond(),
                 Math.min(headroom, Load.AMPLE_SECONDS));
+    }
+
+    /** One follower with room is enough. But while nothing can drain, the other would only fill up behind it. */
+    private double followerFill(Leadership leadership, long nowMillis) {
+        double needed = leadership.followerFill(nowMillis);
+        double fullest = leadership.fullestFollowerFill(nowMillis);
+        return fullest > needed && local.world().storeKnownDown() ? fullest : needed;
+    }
+
+    private double admittedFill(double fill) {
+        return fill >= NO_ROOM ? fill : local.shares().admittedFill(fill);
+    }
+
+    private void useReserve(double fill, int bytes) {
+        local.shares().useReserve(fill, Math.max((double) bytes / limits.backlogBytes(), 1.0 / limits.backlogRecords()));
     }
 
     private double drainPerSecond() {

@@ -37,16 +37,16 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     public void encode(Envelope envelope, ByteBuf out) {
         out.writeLong(envelope.incarnation()).writeLong(envelope.runId());
         switch (envelope.message()) {
-            case Ping(long sentMillis, long session, boolean behind, Heaviest heaviest) ->
-                writeHeaviest(
-                        heaviest,
+            case Ping(long sentMillis, long session, boolean behind, Demand demand) ->
+                writeDemand(
+                        demand,
                         out.writeByte(1)
                                 .writeLong(sentMillis)
                                 .writeLong(session)
                                 .writeBoolean(behind));
-            case Pong(long askerRunId, long sentMillis, long session, float fill, Heaviest heaviest) -> {
+            case Pong(long askerRunId, long sentMillis, long session, float fill, Demand demand) -> {
                 out.writeByte(2).writeLong(askerRunId).writeLong(sentMillis);
-                writeHeaviest(heaviest, out.writeLong(session).writeFloat(fill));
+                writeDemand(demand, out.writeLong(session).writeFloat(fill));
             }
             case SessionEnded() -> out.writeByte(3);
             case Push(long session, long from, long through, boolean opensSession, List<Item> items) -> {
@@ -80,8 +80,8 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         long runId = in.readLong();
         int tag = in.readByte();
         Message message = switch (tag) {
-            case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readHeaviest(in));
-            case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readHeaviest(in));
+            case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readDemand(in));
+            case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readDemand(in));
             case 3 -> new SessionEnded();
             case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in, view));
             case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in, view));
@@ -193,12 +193,12 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         return bytes;
     }
 
-    private static void writeHeaviest(Heaviest heaviest, ByteBuf out) {
-        out.writeFloat(heaviest.producerBytes()).writeFloat(heaviest.tableBytes());
+    private static void writeDemand(Demand demand, ByteBuf out) {
+        out.writeFloat(demand.producerBytes()).writeFloat(demand.tableBytes()).writeLong(demand.tableId()).writeFloat(demand.reserveUsed());
     }
 
-    private static Heaviest readHeaviest(ByteBuf in) {
-        return new Heaviest(in.readFloat(), in.readFloat());
+    private static Demand readDemand(ByteBuf in) {
+        return new Demand(in.readFloat(), in.readFloat(), in.readLong(), in.readFloat());
     }
 
     private static void writeMark(LogMark mark, ByteBuf out) {

@@ -2,6 +2,7 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
+import io.tidewater.log.replica.BacklogAuthors;
 import io.tidewater.log.replica.Lease;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Producer;
@@ -31,6 +32,9 @@ import java.util.function.ToLongFunction;
  * it commits nothing, since a later recovery from the old replica set may not find this log.
  */
 final class Leadership {
+    /** A new leader reads about this many records of a full backlog to see who wrote it. */
+    private static final int SAMPLES_PER_BUDGET = 256;
+
     private enum Phase {
         STARTING,
         SERVING,
@@ -42,17 +46,21 @@ final class Leadership {
     /** A producer as of the end of the log, where the replica knows it as of the last commit. */
     static final class Writer {
         final Producer producer;
-        final Usage usage = new Usage();
+        final Usage usage;
 
         /** Once this record is committed, so is everything in {@link #producer}. */
         long lastRecord;
 
-        Writer(Producer producer) {
+        Writer(Producer producer, Usage usage) {
             this.producer = producer;
+            this.usage = usage;
         }
     }
 
     final Partition partition;
+
+    /** Of all who write without a name. */
+    final Usage unnamed = new Usage();
 
     /** Whether it is in the node's list of those with work in hand. */
     boolean listedBusy;
@@ -93,7 +101,7 @@ final class Leadership {
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.votes = new long[assignment.replicas().size()];
         this.durable = new DurableSpread(replica, local.wal());
-        local.shares().moveTable(partition.table.usage, replica.backlogBytes());
+        local.shares().chargeTable(partition.table, replica.backlogBytes());
         replica.onShelved(this::forgetIfCommitted);
     }
 
@@ -132,11 +140,16 @@ final class Leadership {
     }
 
     private Writer recall(String name) {
-        Writer writer = new Writer(replica.copyOfProducer(name));
-        boolean onlyWriter = name.isEmpty() && !replica.hasProducers();
-        double bytes = onlyWriter ? replica.backlogBytes() : replica.backlogBytesOf(writer.producer);
-        local.shares().recallProducer(writer.usage, bytes);
+        Writer writer = new Writer(replica.copyOfProducer(name), name.isEmpty() ? unnamed : new Usage());
+        local.shares().chargeProducer(writer.usage, replica.backlogBytesOf(writer.producer));
         return writer;
+    }
+
+    /** A flood that has given up is still what the quiet producers are to be compared with. */
+    private void recallFloods() {
+        BacklogAuthors authors = new BacklogAuthors(replica, local.limits().backlogBytes() / SAMPLES_PER_BUDGET);
+        local.shares().chargeProducer(unnamed, authors.unnamedBytes());
+        local.shares().chargeProducer(new Usage(), authors.heaviestBytes());
     }
 
     /** Lets go of a producer that has only been refused, so that such requests cost no memory. */
@@ -244,6 +257,7 @@ final class Leadership {
         lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         if (phase == Phase.STARTING) {
             phase = Phase.SERVING;
+            recallFloods();
             feeds.forEach(Feed::wake);
             publishLease();
             replica.setLed(lease);
@@ -295,6 +309,17 @@ final class Leadership {
         return Float.intBitsToFloat((int) -byQuorum(0, emptiness));
     }
 
+    /** How full the fullest follower is that a new record would be sent to even if a quorum could do without it. */
+    float fullestFollowerFill(long nowMillis) {
+        float fullest = 0;
+        for (Feed feed : feeds) {
+            if (feed.link.isAlive(nowMillis) && feed.link.fill() < Admission.OVERFULL) {
+                fullest = Math.max(fullest, feed.link.fill());
+            }
+        }
+        return fullest;
+    }
+
     /** Whether a quorum with room is left if nothing more is sent to this follower. */
     boolean canDoWithout(Feed full) {
         long now = local.now();
@@ -340,7 +365,7 @@ final class Leadership {
             leaders.progressed(partition.table);
         }
         if (phase != Phase.STOPPED) {
-            local.shares().moveTable(partition.table.usage, -replica.backlogBytes());
+            local.shares().chargeTable(partition.table, -replica.backlogBytes());
         }
         phase = Phase.STOPPED;
         publishLease();

@@ -12,14 +12,14 @@ public sealed interface Message {
      *
      * @param behind whether the stream has long had more to send than its window allows
      */
-    record Ping(long sentMillis, long session, boolean behind, Heaviest heaviest) implements Message {}
+    record Ping(long sentMillis, long session, boolean behind, Demand demand) implements Message {}
 
     /**
      * Grants a lease on the partitions that were probed in this session.
      *
      * @param fill the share of the sender's tightest budget that is in use
      */
-    record Pong(long askerRunId, long sentMillis, long session, float fill, Heaviest heaviest) implements Message {}
+    record Pong(long askerRunId, long sentMillis, long session, float fill, Demand demand) implements Message {}
 
     /** Saves the leader from waiting until its next ping to learn that the session is over. */
     record SessionEnded() implements Message {}

@@ -172,7 +172,7 @@ final class ReplicaLink {
         heardMillis = local.now();
         disconnected = false;
         fill = pong.fill();
-        local.shares().heardInPong(nodeId, pong.heaviest(), heardMillis);
+        local.shares().heardInPong(nodeId, pong.demand(), heardMillis);
         if (pong.session() != session) {
             switchSession(pong.session());
         }

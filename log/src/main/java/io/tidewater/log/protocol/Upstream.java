@@ -62,7 +62,7 @@ final class Upstream {
         }
         grantedUntilMillis = local.now() + Timing.LEASE_GRANTED_MILLIS;
         behind = ping.behind();
-        local.shares().heardInPing(nodeId, ping.heaviest(), local.now());
+        local.shares().heardInPing(nodeId, ping.demand(), local.now());
         local.send(
                 nodeId,
                 new Message.Pong(

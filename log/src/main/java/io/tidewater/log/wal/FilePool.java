@@ -25,6 +25,10 @@ final class FilePool {
     private long taken;
     private boolean allocating;
     private boolean diskFull;
+
+    /** Whether the last attempt to make a file failed. The node counts as impaired until one succeeds. */
+    private boolean refused;
+
     private long nowMillis;
 
     FilePool(Disk disk, int fileBytes) {
@@ -36,18 +40,18 @@ final class FilePool {
     @Nullable
     SegmentFile take(int neededBytes) {
         if (neededBytes > fileBytes) {
-            return disk.allocate(neededBytes);
+            return allocate(neededBytes);
         }
         SegmentFile file = hasSpare() ? spares.removeLast().file() : null;
         if (file != null && taken++ > 0) {
-            allocateAhead();
+            allocateAhead(MIN_SPARES - spares.size());
         }
         return file;
     }
 
     boolean hasSpare() {
         if (spares.isEmpty() && !diskFull) {
-            SegmentFile file = disk.allocate(fileBytes);
+            SegmentFile file = allocate(fileBytes);
             diskFull = file == null;
             if (file != null) {
                 add(file);
@@ -73,6 +77,9 @@ final class FilePool {
     void tick(long now) {
         nowMillis = now;
         diskFull = false;
+        if (refused) {
+            allocateAhead(1);
+        }
         awaitingReaders.removeIf(segment -> {
             if (segment.isPinned()) {
                 return false;
@@ -85,14 +92,19 @@ final class FilePool {
         }
     }
 
+    private @Nullable SegmentFile allocate(int sizeBytes) {
+        SegmentFile file = disk.allocate(sizeBytes);
+        refused = file == null;
+        return file;
+    }
+
     /** Making a file can wait for the file system's journal, so a log that is growing has that done on another thread. */
-    private void allocateAhead() {
-        if (allocating || diskFull || spares.size() >= MIN_SPARES) {
+    private void allocateAhead(int wanted) {
+        if (allocating || diskFull || wanted <= 0) {
             return;
         }
         allocating = true;
         List<SegmentFile> made = new ArrayList<>();
-        int wanted = MIN_SPARES - spares.size();
         disk.chore(
                 () -> Stream.generate(() -> disk.allocate(fileBytes))
                         .limit(wanted)
@@ -100,6 +112,7 @@ final class FilePool {
                         .forEach(made::add),
                 () -> {
                     allocating = false;
+                    refused = made.size() < wanted;
                     made.forEach(this::add);
                 });
     }
