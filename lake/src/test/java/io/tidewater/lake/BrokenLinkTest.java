@@ -13,7 +13,8 @@ class BrokenLinkTest {
     @Test
     void rowsBecomeDurableWhileTheirLeaderCannotReachTheCommitter(@TempDir Path directory) throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-                LakeCluster cluster = new LakeCluster(directory, 3, Tables.readings(3), "compaction.enabled", "false")) {
+                LakeCluster cluster =
+                        new LakeCluster(directory, 3, Tables.readings(3), "compaction.enabled", "false")) {
             cluster.awaitDurable();
             String nowhere = "127.0.0.1:" + silent.getLocalPort();
             cluster.node(1).host().context().peers().locate("n0", nowhere);

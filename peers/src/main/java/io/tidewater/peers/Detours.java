@@ -53,7 +53,8 @@ final class Detours {
             },
             in -> new Parcel(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)));
 
-    private static final Method<Parcel, byte[]> RELAY = new Method<>(797, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
+    private static final Method<Parcel, byte[]> RELAY =
+            new Method<>(797, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
     private static final Method<Parcel, byte[]> DELIVER =
             new Method<>(798, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
 
@@ -66,7 +67,8 @@ final class Detours {
     private final String self;
     private final Links links;
     private final Map<String, Way> ways = new ConcurrentHashMap<>();
-    private final Map<Integer, BiFunction<byte[], String, CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
+    private final Map<Integer, BiFunction<byte[], String, CompletableFuture<byte[]>>> handlers =
+            new ConcurrentHashMap<>();
 
     Detours(String self, Links links) {
         this.self = self;

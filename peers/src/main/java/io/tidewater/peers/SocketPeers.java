@@ -189,7 +189,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
 
     private final class Direct implements Detours.Links {
         @Override
-        public <Q, R> CompletableFuture<R> callDirectly(String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
+        public <Q, R> CompletableFuture<R> callDirectly(
+                String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
             Connection connection = connection(nodeId, method.lane());
             if (connection == null) {
                 return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach node " + nodeId)

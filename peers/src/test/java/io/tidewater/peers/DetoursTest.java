@@ -25,8 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Node a's link to node b is broken: it leads to a socket that never answers. */
 class DetoursTest {
-    private static final Method<String, String> GREET =
-            Method.of(990, "greet", Method.Lane.BULK, String.class, String.class).withDetours();
+    private static final Method<String, String> GREET = Method.of(
+                    990, "greet", Method.Lane.BULK, String.class, String.class)
+            .withDetours();
 
     private List<LoopbackNode> nodes;
     private ServerSocket silent;

@@ -31,11 +31,13 @@ public final class Manifests implements AutoCloseable {
 
     public record Question(StageId stage, long knownVersion) {}
 
-    public static final Method<Commit, ManifestLog.News> COMMIT =
-            Method.of(600, "commit pieces", Method.Lane.BULK, Commit.class, ManifestLog.News.class).withDetours();
+    public static final Method<Commit, ManifestLog.News> COMMIT = Method.of(
+                    600, "commit pieces", Method.Lane.BULK, Commit.class, ManifestLog.News.class)
+            .withDetours();
 
-    public static final Method<Question, ManifestLog.News> KNOWN =
-            Method.of(601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class).withDetours();
+    public static final Method<Question, ManifestLog.News> KNOWN = Method.of(
+                    601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class)
+            .withDetours();
 
     private static final long COMMIT_MILLIS = 20_000;
     private static final long LOAD_MILLIS = 2_000;

@@ -30,8 +30,9 @@ public final class VersionTracker implements AutoCloseable {
 
     record Answer(@Nullable News news) {}
 
-    private static final Method<Watch, Answer> WATCH =
-            Method.of(302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class).withDetours();
+    private static final Method<Watch, Answer> WATCH = Method.of(
+                    302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class)
+            .withDetours();
 
     /** Whom to ask. {@code changed} completes when that is out of date. */
     private record Sources(String parent, String committer, List<String> others, CompletableFuture<Void> changed) {}

@@ -38,11 +38,13 @@ public final class Committer implements AutoCloseable {
     /** {@code version} holds the change if it was taken. A refused change may have been taken earlier. */
     public record Verdict(long version, boolean taken) {}
 
-    public static final Method<Proposal, Verdict> APPEND =
-            Method.of(300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class).withDetours();
+    public static final Method<Proposal, Verdict> APPEND = Method.of(
+                    300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class)
+            .withDetours();
 
-    public static final Method<Definition, Verdict> DEFINE =
-            Method.of(301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class).withDetours();
+    public static final Method<Definition, Verdict> DEFINE = Method.of(
+                    301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class)
+            .withDetours();
 
     private record Request(Change change, CompletableFuture<Verdict> verdict) {}
 

@@ -186,7 +186,8 @@ final class Admission {
     }
 
     private void useReserve(double fill, int bytes) {
-        local.shares().useReserve(fill, Math.max((double) bytes / limits.backlogBytes(), 1.0 / limits.backlogRecords()));
+        local.shares()
+                .useReserve(fill, Math.max((double) bytes / limits.backlogBytes(), 1.0 / limits.backlogRecords()));
     }
 
     private double drainPerSecond() {

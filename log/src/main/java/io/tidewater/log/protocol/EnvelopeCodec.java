@@ -194,7 +194,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     }
 
     private static void writeDemand(Demand demand, ByteBuf out) {
-        out.writeFloat(demand.producerBytes()).writeFloat(demand.tableBytes()).writeLong(demand.tableId()).writeFloat(demand.reserveUsed());
+        out.writeFloat(demand.producerBytes())
+                .writeFloat(demand.tableBytes())
+                .writeLong(demand.tableId())
+                .writeFloat(demand.reserveUsed());
     }
 
     private static Demand readDemand(ByteBuf in) {

@@ -46,7 +46,11 @@ final class FairShares {
 
     /** Of the partitions that this node leads. */
     Demand own() {
-        return new Demand((float) heaviestProducer.bytes(turnover()), (float) heaviestTable.bytes(turnover()), heaviestTableId, (float) reserveUsed);
+        return new Demand(
+                (float) heaviestProducer.bytes(turnover()),
+                (float) heaviestTable.bytes(turnover()),
+                heaviestTableId,
+                (float) reserveUsed);
     }
 
     /** Of all the partitions that this node holds. */
@@ -85,9 +89,12 @@ final class FairShares {
     /** Being light in either way earns most of the reserve, and the last of it takes both. */
     double allowedFill(Usage producer, boolean named, Table table, int bytes) {
         Demand heaviest = nearby();
-        double asProducer = (named ? 1 : UNNAMED_PART) * lightness(heaviest.producerBytes() / (producer.bytes(turnover()) + bytes));
+        double asProducer =
+                (named ? 1 : UNNAMED_PART) * lightness(heaviest.producerBytes() / (producer.bytes(turnover()) + bytes));
         // A table that has flooded another leader is not light here.
-        double asTable = table.id == heaviest.tableId() ? 0 : lightness(heaviest.tableBytes() / (table.usage.bytes(turnover()) + bytes));
+        double asTable = table.id == heaviest.tableId()
+                ? 0
+                : lightness(heaviest.tableBytes() / (table.usage.bytes(turnover()) + bytes));
         return SHARED + (1 - SHARED) * (0.75 * Math.max(asProducer, asTable) + 0.25 * Math.min(asProducer, asTable));
     }
 

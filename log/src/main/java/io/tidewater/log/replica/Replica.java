@@ -131,10 +131,6 @@ public final class Replica {
         return ledger.survived(position);
     }
 
-    public boolean hasProducers() {
-        return producersOnHeap() > 0 || shelves.count() > 0;
-    }
-
     /** A producer's committed state. */
     public Producer copyOfProducer(String name) {
         return ledger.producers.copyOf(name);

@@ -76,7 +76,9 @@ class FairSharesTest {
     void aFloodThatHasGivenUpStaysTheHeaviestThroughARestartOfAll(String flood) {
         start(3, 3);
         flood(flood, 0);
-        IntStream.range(0, 12).forEach(quiet -> assertThat(write("quiet" + quiet, quiet % 3, 400)).isTrue());
+        IntStream.range(0, 12)
+                .forEach(quiet ->
+                        assertThat(write("quiet" + quiet, quiet % 3, 400)).isTrue());
         scene.world.nodes.forEach(SimNode::kill);
         scene.world.nodes.forEach(SimNode::start);
         scene.settle();

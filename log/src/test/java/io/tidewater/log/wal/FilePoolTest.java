@@ -15,7 +15,8 @@ class FilePoolTest {
     private static final int FILE_BYTES = 4_096;
 
     @Test
-    void aDiskThatRefusedAFileIsTriedAgainThoughNoneIsNeeded(@TempDir Path parent) throws IOException, InterruptedException {
+    void aDiskThatRefusedAFileIsTriedAgainThoughNoneIsNeeded(@TempDir Path parent)
+            throws IOException, InterruptedException {
         Path folder = parent.resolve("log");
         BlockingQueue<Runnable> logThread = new LinkedBlockingQueue<>();
         try (FileDisk disk = new FileDisk(folder, logThread::add)) {
@@ -29,7 +30,9 @@ class FilePoolTest {
 
             pool.tick(1_000);
 
-            assertThat(logThread.poll(30, TimeUnit.SECONDS)).as("a chore has ended").isNotNull();
+            assertThat(logThread.poll(30, TimeUnit.SECONDS))
+                    .as("a chore has ended")
+                    .isNotNull();
             assertThat(disk.isFullOrHung()).isFalse();
         }
     }

@@ -56,11 +56,13 @@ public final class WriteGateway implements RowWriter {
 
     private static final Method<ForwardedWrite, WriteAck> FORWARD =
             new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC).withDetours();
-    private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS =
-            Method.of(711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class).withDetours();
+    private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS = Method.of(
+                    711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class)
+            .withDetours();
 
-    private static final Method<StatusRequest, Original> FORWARD_RECALL =
-            Method.of(712, "recall", Method.Lane.CONTROL, StatusRequest.class, Original.class).withDetours();
+    private static final Method<StatusRequest, Original> FORWARD_RECALL = Method.of(
+                    712, "recall", Method.Lane.CONTROL, StatusRequest.class, Original.class)
+            .withDetours();
 
     private final NodeContext node;
     private final Cluster cluster;
