@@ -1,7 +1,7 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -19,6 +19,9 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
     private static final Lookalike ADDRESS = number(whole(OCTET + "(\\." + OCTET + "){3}"));
     private static final Lookalike DIGIT_GROUPS = number(whole("\\+?\\d{1,3}((\\.\\d{3}){2,}|( \\d{3})+)"));
 
+    private static final Lookalike PART_NUMBER = code("\\d+[eE]\\d+", ".*[.,]\\d.*|.*[eE][-+]\\d+");
+    private static final Lookalike DIALLING_CODE = code("\\+\\d+", ".*[.,]\\d.*|[-\u2212]\\d.*");
+
     private static final Lookalike TIME_RANGE = new Lookalike(
             whole("(?i).* \\d?\\d:\\d\\d[ \u202F]?([AP]M)? ?-\\d\\d(:\\d\\d)?"),
             whole(".*(Z|\\+[\\d:]+|:\\d\\d:\\d\\d(\\.\\d+)? ?-[\\d:]+)"),
@@ -29,14 +32,13 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
             new Lookalike("NO"::equals, field -> !field.equals("NO"), Set.of(), "could be a country");
 
     /** A new column can stay TEXT and lose nothing, so more is doubted while {@code guessing} its type. */
-    static Optional<Lookalike> of(ColumnType type, boolean guessing) {
-        return Optional.ofNullable(
-                switch (type.kind()) {
-                    case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL -> guessing ? DIGIT_GROUPS : ADDRESS;
-                    case TIMESTAMP, TIMESTAMPTZ -> TIME_RANGE;
-                    case BOOLEAN -> guessing ? COUNTRY : null;
-                    case DATE, TEXT, BLOB, UUID -> null;
-                });
+    static List<Lookalike> of(ColumnType type, boolean guessing) {
+        return switch (type.kind()) {
+                    case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL -> guessing ? List.of(DIGIT_GROUPS, PART_NUMBER, DIALLING_CODE) : List.of(ADDRESS);
+                    case TIMESTAMP, TIMESTAMPTZ -> List.of(TIME_RANGE);
+                    case BOOLEAN -> guessing ? List.of(COUNTRY) : List.of();
+                    case DATE, TEXT, BLOB, UUID -> List.of();
+                };
     }
 
     private static Lookalike number(Predicate<String> fits) {
@@ -45,6 +47,10 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
                 GROUPED_FRACTION,
                 Set.of(Convention.POINT, Convention.COMMA),
                 "could be an address; if it is a number, say --decimal comma");
+    }
+
+    private static Lookalike code(String fits, String settles) {
+        return new Lookalike(whole(fits), whole(settles), Set.of(), "could be a code");
     }
 
     private static Predicate<String> whole(String pattern) {

@@ -41,6 +41,33 @@ final class Trial {
 
     private record Failure(Example example, String cause) {}
 
+    /** What the column's fields show about one lookalike. */
+    private static final class Doubt {
+        final Lookalike lookalike;
+        @Nullable Failure first;
+        boolean settled;
+
+        Doubt(Lookalike lookalike) {
+            this.lookalike = lookalike;
+        }
+
+        void see(String field, Row row) {
+            if (settled) {
+                return;
+            }
+            String text = field.strip();
+            settled = lookalike.settles().test(text);
+            if (first == null && lookalike.fits().test(text)) {
+                first = new Failure(new Example(row.place(), field, row.number()), "'%s' %s".formatted(field, lookalike.advice()));
+            }
+        }
+
+        void append(Doubt later) {
+            first = first == null ? later.first : first;
+            settled |= later.settled;
+        }
+    }
+
     final ColumnType type;
     private final boolean guessing;
     private final BatchBuilder scratch;
@@ -53,9 +80,7 @@ final class Trial {
     /** Whether a disputed field is other than {@code 1.234} or {@code 01.02.2027}, which each have a usual reading. */
     private boolean disputesBeyondDots;
 
-    private final @Nullable Lookalike lookalike;
-    private @Nullable Example doubted;
-    private boolean doubtSettled;
+    private final List<Doubt> doubts;
     private boolean hasValues;
 
     /** A trial that is {@code guessing} the type of a new column refuses whatever that type would change or lose. */
@@ -64,7 +89,7 @@ final class Trial {
         this.guessing = guessing;
         this.scratch = new BatchBuilder(List.of(new Column(0, "", type, true)));
         this.conventions = Convention.of(type);
-        this.lookalike = Lookalike.of(type, guessing).orElse(null);
+        this.doubts = Lookalike.of(type, guessing).stream().map(Doubt::new).toList();
     }
 
     /** Whether a field stands for null in a column of this type. */
@@ -111,12 +136,8 @@ final class Trial {
         }
         hasValues = true;
         Records.Form form = row.form(index);
-        if (lookalike != null && !doubtSettled && form != Records.Form.LITERAL) {
-            String text = field.strip();
-            doubtSettled = lookalike.settles().test(text);
-            if (doubted == null && lookalike.fits().test(text)) {
-                doubted = new Example(row.place(), field, row.number());
-            }
+        if (form != Records.Form.LITERAL) {
+            doubts.forEach(doubt -> doubt.see(field, row));
         }
         String earlier = null;
         for (Convention convention : conventions) {
@@ -154,8 +175,9 @@ final class Trial {
         later.failures.forEach(failures::putIfAbsent);
         disputed = disputed == null ? later.disputed : disputed;
         disputesBeyondDots |= later.disputesBeyondDots;
-        doubted = doubted == null ? later.doubted : doubted;
-        doubtSettled |= later.doubtSettled;
+        for (int index = 0; index < doubts.size(); index++) {
+            doubts.get(index).append(later.doubts.get(index));
+        }
     }
 
     private boolean isNumber() {
@@ -164,10 +186,14 @@ final class Trial {
 
     /** Whether some field may only look like a value of this type. */
     boolean isDoubtful(Set<Convention> given) {
-        return doubted != null
-                && !doubtSettled
-                && lookalike != null
-                && Collections.disjoint(given, lookalike.settling());
+        return openDoubt(given).isPresent();
+    }
+
+    private Optional<Failure> openDoubt(Set<Convention> given) {
+        return doubts.stream()
+                .filter(doubt -> !doubt.settled && Collections.disjoint(given, doubt.lookalike.settling()))
+                .flatMap(doubt -> Optional.ofNullable(doubt.first).stream())
+                .findFirst();
     }
 
     /** Whether no convention can save this type. */
@@ -235,9 +261,7 @@ final class Trial {
     /** The first field that fails under this convention. */
     Optional<String> failure(String column, Convention convention, Set<Convention> given) {
         return Optional.ofNullable(failures.get(convention))
-                .or(() -> doubted != null && lookalike != null && isDoubtful(given)
-                        ? Optional.of(new Failure(doubted, "'%s' %s".formatted(doubted.text(), lookalike.advice())))
-                        : Optional.empty())
+                .or(() -> openDoubt(given))
                 .map(failure -> "%s, column %s: %s".formatted(failure.example().place(), column, failure.cause()));
     }
 

@@ -55,6 +55,8 @@ class FaithfulLoadTest {
             ip,v¶192.168.100.200,1.250¶10.20.30.140,2    |                  |             | 192.168.100.200,1.25¶10.20.30.140,2.0
             ip,v¶172.116.100.200,1.250                   |                  |             | 172.116.100.200,1.25
             phone,land¶612 345 678,NO                    |                  |             | 612 345 678,NO
+            part,land¶12E3,+49¶45,+1                     |                  |             | 12E3,+49¶45,+1
+            v,w¶12E3,+49¶1e-1,-3                         |                  |             | 12000.0,49.0¶0.1,-3.0
             v;w¶1.234.567;1¶0,5;2                        |                  |             | 1234567.0,1¶0.5,2
             v,w¶0.12345678901234567891,0.10000000000000001 |                |             | 0.12345678901234567891,0.1
             shift¶2027-03-01 08:00-12:00                 |                  |             | 2027-03-01 08:00-12:00
@@ -69,6 +71,14 @@ class FaithfulLoadTest {
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
             throws IOException {
         assertThat(load(write("rows.csv", content), columns, option)).isEqualTo(rows);
+    }
+
+    /** A known issue: each file is meant otherwise, but has the same bytes as one that is meant as it is read. */
+    @Test
+    void expectedFailureOfLastRowsOfNullsTotalsAndSerialDates() throws IOException {
+        assertThat(load(write("nulls.csv", "a,b¶1,2¶,"), null, null)).isEqualTo("1,2");
+        assertThat(load(write("totals.csv", "a,b¶x,2¶y,3¶Total,5"), null, null)).isEqualTo("x,2¶y,3¶Total,5");
+        assertThat(load(write("serial.csv", "day,b¶46392,2"), null, null)).isEqualTo("46392,2");
     }
 
     @ParameterizedTest
