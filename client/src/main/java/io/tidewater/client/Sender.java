@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * so writes leave in order and their answers need no hand-over.
  */
 final class Sender implements Router.Follower {
-    /** Long, since a replaced leader is found by asking, and repeating a write only adds to a slow leader's load. */
+    /**
+     * How long a leader may work on a call once it has arrived. Long, since a replaced leader is found by asking, and
+     * repeating a write only adds to a slow leader's load.
+     */
     private static final int ATTEMPT_MILLIS = 10_000;
-
-    /** An attempt has longer for a large batch, as on a link this slow. */
-    private static final int SLOW_BYTES_PER_MILLI = 100;
 
     /** The router names a dead leader's successor as soon as there is one, so this is only for a leader that comes back. */
     private static final int UNREACHABLE_MILLIS = 250;
@@ -48,6 +48,9 @@ final class Sender implements Router.Follower {
     // Owned by the event loop.
     private @Nullable String leader;
     private boolean advancing;
+    private int openCalls;
+    /** Since when the open calls have brought no answer. */
+    private long answeredNanos;
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
@@ -160,6 +163,9 @@ final class Sender implements Router.Follower {
             case Step.FindLeader(boolean silent) -> {
                 if (silent && leader != null) {
                     router.refreshAvoiding(leader);
+                    if (NANOSECONDS.toMillis(System.nanoTime() - answeredNanos) > ATTEMPT_MILLIS) {
+                        links.checkAlive(leader);
+                    }
                 } else {
                     router.refresh();
                 }
@@ -176,7 +182,6 @@ final class Sender implements Router.Follower {
     }
 
     private void write(Step.Write write) {
-        int millis = ATTEMPT_MILLIS + write.batch().rows().sizeBytes() / SLOW_BYTES_PER_MILLI;
         WriteRequest request = new WriteRequest(
                 table.id(),
                 partition,
@@ -185,12 +190,11 @@ final class Sender implements Router.Follower {
                 window.hold().generation(),
                 window.hold().incarnation(),
                 write.level(),
-                millis,
+                ATTEMPT_MILLIS,
                 write.batch().rows());
         callLeader(
                 ClientProtocol.WRITE,
                 request,
-                millis,
                 ack -> window.onAck(write, ack, System.nanoTime()),
                 problem -> window.onFailure(write, problem, System.nanoTime()));
     }
@@ -199,13 +203,13 @@ final class Sender implements Router.Follower {
         callLeader(
                 ClientProtocol.WAIT,
                 new WaitRequest(List.of(confirm.accepted().token()), Level.REPLICATED.label(), ATTEMPT_MILLIS),
-                ATTEMPT_MILLIS,
                 _ -> window.onConfirmed(confirm, System.nanoTime()),
                 problem -> window.onFailure(confirm, problem, System.nanoTime()));
     }
 
+    /** No time is set for the way there, since a repeat would only queue behind the call. A dead link closes instead. */
     private <Q, R> void callLeader(
-            Method<Q, R> method, Q request, int millis, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
+            Method<Q, R> method, Q request, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
         if (leader == null) {
             onFailure.accept(Problem.of(
                             ErrorCode.UNAVAILABLE,
@@ -217,7 +221,13 @@ final class Sender implements Router.Follower {
             onFailure.accept(Links.unreachable(leader).withRetryAfterMillis(UNREACHABLE_MILLIS));
             return;
         }
-        links.call(leader, method, request, (long) millis + Nodes.GRACE_MILLIS).handle((answer, failure) -> {
+        if (openCalls++ == 0) {
+            answeredNanos = System.nanoTime();
+        }
+        long limitMillis = Math.max(ATTEMPT_MILLIS, options.deliveryTimeout().toMillis()) + Nodes.GRACE_MILLIS;
+        links.call(leader, method, request, limitMillis).handle((answer, failure) -> {
+            openCalls--;
+            answeredNanos = System.nanoTime();
             if (failure == null) {
                 onAnswer.accept(answer);
             } else {

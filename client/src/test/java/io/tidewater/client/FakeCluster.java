@@ -35,6 +35,10 @@ final class FakeCluster implements AutoCloseable {
     /** While this is set, accepted batches are not replicated and waits for them hang. */
     volatile boolean replicationStalled;
 
+    final AtomicInteger writes = new AtomicInteger();
+    /** Writes take effect once this is done, as if they were still on their way. */
+    volatile CompletableFuture<?> arriving = CompletableFuture.completedFuture(null);
+
     volatile Runnable beforeStatus = () -> {};
     volatile Function<QueryRequest, QueryPage> queries;
     volatile Function<QueryPage.Next, QueryPage> pages;
@@ -106,7 +110,10 @@ final class FakeCluster implements AutoCloseable {
             return "client";
         });
         serve(dispatcher, ClientProtocol.ROUTE, request -> route(node, request));
-        serve(dispatcher, ClientProtocol.WRITE, request -> write(node, request));
+        dispatcher.serve(ClientProtocol.WRITE, (request, _) -> {
+            writes.incrementAndGet();
+            return arriving.thenApply(_ -> write(node, request));
+        });
         serve(dispatcher, ClientProtocol.STATUS, request -> {
             beforeStatus.run();
             return of(request.producer()).status(request);

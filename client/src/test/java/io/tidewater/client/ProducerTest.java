@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -74,7 +75,9 @@ class ProducerTest {
                     .mapToObj(index ->
                             table.producer(ProducerOptions.named("p" + index).ownConnection(ownConnection)))
                     .toList();
-            sendAll(producers, 0, 100);
+            sendAll(producers, 0, 1);
+            producers.forEach(producer -> producer.flush().join());
+            sendAll(producers, 1, 100);
             cluster.kill(0);
             sendAll(producers, 100, 200);
             cluster.elect(1);
@@ -88,6 +91,18 @@ class ProducerTest {
                 assertThat(cluster.of(producer.id()).values()).isEqualTo(upTo(300));
             }
             assertThat(cluster.connections.get() >= 3 * producers.size()).isEqualTo(ownConnection);
+        }
+    }
+
+    @Test
+    void aBatchThatIsLongOnItsWayToALivingLeaderIsSentOnce() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS);
+            cluster.arriving = new CompletableFuture<>().completeOnTimeout("arrived", 12, TimeUnit.SECONDS);
+
+            producer.send(batchOf(0)).join();
+
+            assertThat(cluster.writes).hasValue(1);
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
@@ -80,6 +81,7 @@ public final class Connection implements AutoCloseable {
                 fresh -> fresh.pipeline()
                         .addLast(
                                 new FlushConsolidationHandler(256, true),
+                                new SignsOfLife(),
                                 new FrameReader(Frames.MAX_BYTES),
                                 new Answers()));
         channel = connecting.channel();
@@ -306,11 +308,19 @@ public final class Connection implements AutoCloseable {
         return address.getHostString() + ":" + address.getPort();
     }
 
+    /** Any byte counts, since a whole frame may take long on a slow link. */
+    private final class SignsOfLife extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            heardNanos = System.nanoTime();
+            probing = false;
+            context.fireChannelRead(bytes);
+        }
+    }
+
     private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-            heardNanos = System.nanoTime();
-            probing = false;
             boolean failed = frame.readByte() == Frames.FAILURE;
             int methodId = frame.readUnsignedShort();
             int id = frame.readInt();
