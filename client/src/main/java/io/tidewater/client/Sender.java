@@ -51,6 +51,7 @@ final class Sender implements Router.Follower {
     private int openCalls;
     /** Since when the open calls have brought no answer. */
     private long answeredNanos;
+
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
@@ -208,8 +209,7 @@ final class Sender implements Router.Follower {
     }
 
     /** No time is set for the way there, since a repeat would only queue behind the call. A dead link closes instead. */
-    private <Q, R> void callLeader(
-            Method<Q, R> method, Q request, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
+    private <Q, R> void callLeader(Method<Q, R> method, Q request, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
         if (leader == null) {
             onFailure.accept(Problem.of(
                             ErrorCode.UNAVAILABLE,

@@ -77,7 +77,14 @@ final class ModelPartition {
         }
         Token token = written ? Token.of(TABLE_ID, 0, positionOf(sequence)) : null;
         return new WriteStatus(
-                written, Level.REPLICATED, token, log.size(), generation, incarnation, holder == request.holder());
+                written,
+                Level.REPLICATED,
+                token,
+                log.size(),
+                generation,
+                incarnation,
+                holder == request.holder(),
+                null);
     }
 
     /** Starts a new incarnation, which has so many of the batches. */

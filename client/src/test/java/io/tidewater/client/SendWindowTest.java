@@ -71,7 +71,8 @@ class SendWindowTest {
         send(1);
         assertThat(stepsAt(DELIVERY_MILLIS)).containsExactly(new Step.Settle(0));
         window.onStatus(
-                new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false), MILLISECONDS.toNanos(DELIVERY_MILLIS));
+                new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false, null),
+                MILLISECONDS.toNanos(DELIVERY_MILLIS));
 
         assertThat(failuresAt(DELIVERY_MILLIS)).extracting(Problem::outcome).containsExactly(Outcome.NOT_WRITTEN);
     }
@@ -80,7 +81,8 @@ class SendWindowTest {
     void aBatchThatWasWrittenBeforeItsProducerWasFencedSucceeds() {
         window.onFailure(retryOfFirst(), refusal(ErrorCode.FENCED).withGeneration(1), MILLISECONDS.toNanos(100));
         assertThat(stepsAt(100)).containsExactly(new Step.Settle(0));
-        window.onStatus(new WriteStatus(true, Level.REPLICATED, TOKEN, 90, 1, 1, false), MILLISECONDS.toNanos(100));
+        window.onStatus(
+                new WriteStatus(true, Level.REPLICATED, TOKEN, 90, 1, 1, false, null), MILLISECONDS.toNanos(100));
 
         assertThat(stepsAt(100)).singleElement().isInstanceOf(Step.Replicated.class);
     }

@@ -99,11 +99,24 @@ class LogPartTest {
         write("a", 0).join();
 
         assertThat(status("a", 0).written()).isTrue();
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false));
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false, null));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false, null));
         Problem late = problem(write("a", 1));
         assertThat(late.code()).isEqualTo(ErrorCode.FENCED);
         assertThat(late.generation()).isEqualTo(1);
+    }
+
+    @Test
+    void aBookmarkOutlivesItsBatchAndLeavesItsRowsAlone() {
+        WriteRequest marked = new WriteRequest(
+                TABLE, 0, "p", 0, 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, ROWS), "page-eleven");
+        cluster.log("a").logs().append(marked).join();
+        writeAll("a", 1, 40);
+        assertHolds("a", 40);
+
+        cluster.seal("a", _ -> {});
+
+        assertThat(status("a", 40).bookmark()).isEqualTo("page-eleven");
     }
 
     @Test
@@ -113,13 +126,15 @@ class LogPartTest {
         writeAll("a", 2, 50);
 
         assertThat(status("a", 0))
-                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(ROWS)), 50, 0, 1, false));
+                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(ROWS)), 50, 0, 1, false, null));
         assertThat(status("a", 3))
-                .isEqualTo(new WriteStatus(true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0, 1, false));
+                .isEqualTo(new WriteStatus(
+                        true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0, 1, false, null));
         cluster.seal("a", _ -> {});
         writeAll("a", 50, 90);
         assertThat(status("a", 3))
-                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(4 * ROWS)), 90, 0, 1, false));
+                .isEqualTo(
+                        new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(4 * ROWS)), 90, 0, 1, false, null));
         assertThat(status("a", 50).level()).isEqualTo(Level.REPLICATED);
         cluster.seal("a", _ -> {});
         assertThat(status("a", 50).token()).isEqualTo(Token.of(TABLE, 0, at(51 * ROWS)));

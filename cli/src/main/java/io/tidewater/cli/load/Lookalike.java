@@ -34,11 +34,12 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
     /** A new column can stay TEXT and lose nothing, so more is doubted while {@code guessing} its type. */
     static List<Lookalike> of(ColumnType type, boolean guessing) {
         return switch (type.kind()) {
-                    case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL -> guessing ? List.of(DIGIT_GROUPS, PART_NUMBER, DIALLING_CODE) : List.of(ADDRESS);
-                    case TIMESTAMP, TIMESTAMPTZ -> List.of(TIME_RANGE);
-                    case BOOLEAN -> guessing ? List.of(COUNTRY) : List.of();
-                    case DATE, TEXT, BLOB, UUID -> List.of();
-                };
+            case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL ->
+                guessing ? List.of(DIGIT_GROUPS, PART_NUMBER, DIALLING_CODE) : List.of(ADDRESS);
+            case TIMESTAMP, TIMESTAMPTZ -> List.of(TIME_RANGE);
+            case BOOLEAN -> guessing ? List.of(COUNTRY) : List.of();
+            case DATE, TEXT, BLOB, UUID -> List.of();
+        };
     }
 
     private static Lookalike number(Predicate<String> fits) {

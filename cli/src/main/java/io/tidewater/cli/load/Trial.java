@@ -44,7 +44,10 @@ final class Trial {
     /** What the column's fields show about one lookalike. */
     private static final class Doubt {
         final Lookalike lookalike;
-        @Nullable Failure first;
+
+        @Nullable
+        Failure first;
+
         boolean settled;
 
         Doubt(Lookalike lookalike) {
@@ -58,7 +61,8 @@ final class Trial {
             String text = field.strip();
             settled = lookalike.settles().test(text);
             if (first == null && lookalike.fits().test(text)) {
-                first = new Failure(new Example(row.place(), field, row.number()), "'%s' %s".formatted(field, lookalike.advice()));
+                first = new Failure(
+                        new Example(row.place(), field, row.number()), "'%s' %s".formatted(field, lookalike.advice()));
             }
         }
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.ProducerNames;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
+import java.util.regex.Pattern;
 
 /**
  * One batch for one partition.
@@ -16,6 +19,7 @@ import io.tidewater.core.wire.Codec;
  * @param producer empty for a write without one, whose retry is a new write
  * @param incarnation if it is not 0, no other incarnation of the cluster takes the rows. A restore can lose the fence that
  *     would have stopped them
+ * @param bookmark if it is not empty, it is stored with the batch, and status calls give it until a later batch has another
  */
 public record WriteRequest(
         long tableId,
@@ -26,14 +30,17 @@ public record WriteRequest(
         long incarnation,
         Level level,
         int timeoutMillis,
-        ColumnBatch batch) {
+        ColumnBatch batch,
+        String bookmark) {
     public static final int MAX_PRODUCER_BYTES = 256;
 
+    private static final Pattern BOOKMARK = Pattern.compile("[!-~]{1,512}");
+    private static final int HAS_BOOKMARK = 0x20;
     private static final int HAS_INCARNATION = 0x40;
 
     /**
      * The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. An incarnation
-     * follows the level, in whose byte a bit announces it.
+     * and a bookmark, with a 16-bit length, follow the level, in whose byte a bit announces each.
      */
     public static final Codec<WriteRequest> CODEC = new Codec<>() {
         private final Level[] levels = Level.values();
@@ -44,10 +51,14 @@ public record WriteRequest(
             out.writeLong(request.tableId).writeInt(request.partition);
             out.writeShort(ByteBufUtil.utf8Bytes(request.producer)).writeCharSequence(request.producer, UTF_8);
             out.writeLong(request.sequence).writeInt(request.generation);
-            if (request.incarnation == 0) {
-                out.writeByte(request.level.ordinal());
-            } else {
-                out.writeByte(request.level.ordinal() | HAS_INCARNATION).writeLong(request.incarnation);
+            out.writeByte(request.level.ordinal()
+                    | (request.incarnation == 0 ? 0 : HAS_INCARNATION)
+                    | (request.bookmark.isEmpty() ? 0 : HAS_BOOKMARK));
+            if (request.incarnation != 0) {
+                out.writeLong(request.incarnation);
+            }
+            if (!request.bookmark.isEmpty()) {
+                out.writeShort(request.bookmark.length()).writeCharSequence(request.bookmark, UTF_8);
             }
             out.writeInt(request.timeoutMillis);
             out.writeBytes(request.batch.bytes().asByteBuffer());
@@ -61,18 +72,44 @@ public record WriteRequest(
             long sequence = in.readLong();
             int generation = in.readInt();
             int level = in.readByte();
+            long incarnation = (level & HAS_INCARNATION) == 0 ? 0 : in.readLong();
+            String bookmark = (level & HAS_BOOKMARK) == 0
+                    ? ""
+                    : in.readCharSequence(in.readUnsignedShort(), UTF_8).toString();
             return new WriteRequest(
                     tableId,
                     partition,
                     producer,
                     sequence,
                     generation,
-                    (level & HAS_INCARNATION) == 0 ? 0 : in.readLong(),
-                    levels[level & ~HAS_INCARNATION],
+                    incarnation,
+                    levels[level & ~(HAS_INCARNATION | HAS_BOOKMARK)],
                     in.readInt(),
-                    ColumnBatch.of(ByteBufUtil.getBytes(in)));
+                    ColumnBatch.of(ByteBufUtil.getBytes(in)),
+                    bookmark);
         }
     };
+
+    public WriteRequest {
+        if (!bookmark.isEmpty() && !BOOKMARK.matcher(bookmark).matches()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST, "A bookmark has at most 512 visible ASCII characters");
+        }
+    }
+
+    /** A write without a bookmark. */
+    public WriteRequest(
+            long tableId,
+            int partition,
+            String producer,
+            long sequence,
+            int generation,
+            long incarnation,
+            Level level,
+            int timeoutMillis,
+            ColumnBatch batch) {
+        this(tableId, partition, producer, sequence, generation, incarnation, level, timeoutMillis, batch, "");
+    }
 
     /** A write that any incarnation may take. */
     public WriteRequest(
@@ -100,12 +137,14 @@ public record WriteRequest(
                         incarnation,
                         level,
                         timeoutMillis,
-                        batch);
+                        batch,
+                        bookmark);
     }
 
     /** This write, with the time that it has left. */
     public WriteRequest within(int millis) {
-        return new WriteRequest(tableId, partition, producer, sequence, generation, incarnation, level, millis, batch);
+        return new WriteRequest(
+                tableId, partition, producer, sequence, generation, incarnation, level, millis, batch, bookmark);
     }
 
     public boolean hasProducer() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the producer's latest, which its writes must carry from now on
  * @param incarnation the cluster's, which rises with every restore. Nodes before release 0.4.0 give 0
  * @param held whether the latest generation was made by a call of the holder that asks
+ * @param bookmark that of the producer's latest batch that had one
  */
 public record WriteStatus(
         boolean written,
@@ -21,8 +22,9 @@ public record WriteStatus(
         long nextSequence,
         int generation,
         long incarnation,
-        boolean held) {
+        boolean held,
+        @Nullable String bookmark) {
     public WriteStatus withLevel(Level reached) {
-        return new WriteStatus(written, reached, token, nextSequence, generation, incarnation, held);
+        return new WriteStatus(written, reached, token, nextSequence, generation, incarnation, held, bookmark);
     }
 }

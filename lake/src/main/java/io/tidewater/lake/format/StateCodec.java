@@ -75,7 +75,12 @@ public final class StateCodec {
             writeTenures(producer.tenures(), out);
             out.writeLong(producer.nextSequence());
             long[] batches = producer.batches();
-            out.writeInt(batches.length / 3);
+            if (producer.bookmark().isEmpty()) {
+                out.writeInt(batches.length / 3);
+            } else {
+                out.writeInt(~(batches.length / 3));
+                out.writeString(producer.bookmark());
+            }
             long position = state.from().position();
             for (int at = 0; at < batches.length; at += 3) {
                 out.writeLong(batches[at] - position);
@@ -123,7 +128,9 @@ public final class StateCodec {
             List<Tenure> tenures = readTenures(in);
             int generation = tenures.isEmpty() ? 0 : tenures.getLast().generation();
             long nextSequence = in.readLong();
-            long[] batches = new long[3 * in.readInt()];
+            int count = in.readInt();
+            String bookmark = count < 0 ? in.readString() : "";
+            long[] batches = new long[3 * (count < 0 ? ~count : count)];
             long position = from.position();
             for (int at = 0; at < batches.length; at += 3) {
                 position += in.readLong();
@@ -131,7 +138,7 @@ public final class StateCodec {
                 batches[at + 1] = in.readLong();
                 batches[at + 2] = in.readLong();
             }
-            producers.add(new ProducerState(name, generation, nextSequence, batches, tenures));
+            producers.add(new ProducerState(name, generation, nextSequence, batches, tenures, bookmark));
         }
         return new PartitionState(partition, from, to, epochEnds, producers);
     }

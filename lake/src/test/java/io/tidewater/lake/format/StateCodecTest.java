@@ -45,7 +45,7 @@ class StateCodecTest {
         // Partition 0, no records, and one producer: "p", in generation 3, at sequence 5.
         byte[] first = {0, 0, 0, 0, 0, 0, 2, 2, 'p', 6, 10, 0};
         Tenure opened = new Tenure(4, 77, 5, false);
-        ProducerState fenced = new ProducerState("p", 4, 5, new long[0], List.of(opened));
+        ProducerState fenced = new ProducerState("p", 4, 5, new long[0], List.of(opened), "");
         byte[] second = StateCodec.encode(List.of(PartitionState.empty(0).withProducers(List.of(fenced))));
 
         assertThat(StateCodec.decode(first).getFirst().producers().getFirst().generation())
@@ -56,6 +56,21 @@ class StateCodecTest {
                 .getFirst();
         assertThat(both.generation()).isEqualTo(4);
         assertThat(both.tenures()).containsExactly(new Tenure(3, 0, 0, true), opened);
+    }
+
+    @Test
+    void aBookmarkStaysUntilAnotherFollows() {
+        List<byte[]> bodies = new ArrayList<>();
+        List<String> latest = new ArrayList<>();
+        for (String bookmark : List.of("", "first", "", "second")) {
+            ProducerState wrote =
+                    new ProducerState("p", 0, bodies.size() + 1, new long[] {7, 1, 9}, List.of(), bookmark);
+            bodies.add(StateCodec.encode(List.of(PartitionState.empty(0).withProducers(List.of(wrote)))));
+            latest.add(
+                    StateCodec.fold(1, bodies).getFirst().producers().getFirst().bookmark());
+        }
+
+        assertThat(latest).containsExactly("", "first", "first", "second");
     }
 
     @Test

@@ -59,7 +59,8 @@ final class Sequencer {
             if (isRestoredSince(request.incarnation())) {
                 refuse(leadership, writer, restored(request, producer), call);
             } else {
-                Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
+                Origin origin = new Origin(
+                        request.producer(), request.sequence(), request.generation(), checksum, request.bookmark());
                 sequence(leadership, writer, request, origin, call);
             }
         } else if (producer.remembers(request.sequence())
@@ -213,7 +214,8 @@ final class Sequencer {
                 producer.nextSequence(),
                 producer.generation(),
                 local.wal().incarnation(),
-                request.holder() != 0 && request.holder() == producer.holder());
+                request.holder() != 0 && request.holder() == producer.holder(),
+                producer.bookmark().isEmpty() ? null : producer.bookmark());
     }
 
     /** Every conflict names the next sequence, which a later leader may have moved on. */

@@ -15,7 +15,7 @@ import java.lang.foreign.MemorySegment;
  * A view of one record, which has the same bytes on every replica and on the wire. Numbers are little-endian.
  *
  * <pre>
- *  0 u8 kind | u8 0 | u16 bytes of the producer's name | i32 partition
+ *  0 u8 kind | u8 words of the bookmark | u16 bytes of the producer's name | i32 partition
  *  8 i64 table ID
  * 16 i64 record number
  * 24 i64 position after this record
@@ -23,7 +23,7 @@ import java.lang.foreign.MemorySegment;
  * 40 i64 the highest record number that was committed when this one was written
  * 48 i64 sequence
  * 56 i32 generation | i32 checksum of the batch
- * 64 the producer's name, padded to a multiple of 8, and then the batch
+ * 64 the producer's name and the bookmark, each padded with zeros to words of 8 bytes, and then the batch
  * </pre>
  */
 public record LogRecord(MemorySegment bytes) {
@@ -40,15 +40,22 @@ public record LogRecord(MemorySegment bytes) {
     }
 
     /** Who wrote a record. The producer is empty for a start record, and for rows that came without one. */
-    public record Origin(String producer, long sequence, int generation, int checksum) {
+    public record Origin(String producer, long sequence, int generation, int checksum, String bookmark) {
         public static final Origin NOBODY = new Origin("", 0, 0, 0);
+
+        public Origin(String producer, long sequence, int generation, int checksum) {
+            this(producer, sequence, generation, checksum, "");
+        }
     }
 
     /** All of a record but its batch. */
     static LogRecord head(Kind kind, PartitionId id, LogMark previous, long position, long committed, Origin origin) {
         byte[] producer = origin.producer().getBytes(UTF_8);
-        MemorySegment head = MemorySegment.ofArray(new byte[headBytes(producer.length)]);
+        byte[] bookmark = origin.bookmark().getBytes(UTF_8);
+        int bookmarkAt = FIXED_BYTES + padded(producer.length);
+        MemorySegment head = MemorySegment.ofArray(new byte[bookmarkAt + padded(bookmark.length)]);
         head.set(JAVA_BYTE, 0, (byte) kind.ordinal());
+        head.set(JAVA_BYTE, 1, (byte) (padded(bookmark.length) / Long.BYTES));
         head.set(SHORT, 2, (short) producer.length);
         head.set(INT, 4, id.partition());
         head.set(LONG, 8, id.tableId());
@@ -60,6 +67,7 @@ public record LogRecord(MemorySegment bytes) {
         head.set(INT, 56, origin.generation());
         head.set(INT, 60, origin.checksum());
         MemorySegment.copy(producer, 0, head, JAVA_BYTE, FIXED_BYTES, producer.length);
+        MemorySegment.copy(bookmark, 0, head, JAVA_BYTE, bookmarkAt, bookmark.length);
         return new LogRecord(head);
     }
 
@@ -94,11 +102,11 @@ public record LogRecord(MemorySegment bytes) {
     public Origin origin() {
         byte[] producer = new byte[producerBytes()];
         MemorySegment.copy(bytes, JAVA_BYTE, FIXED_BYTES, producer, 0, producer.length);
-        return new Origin(new String(producer, UTF_8), sequence(), bytes.get(INT, 56), bytes.get(INT, 60));
+        return new Origin(new String(producer, UTF_8), sequence(), bytes.get(INT, 56), bytes.get(INT, 60), bookmark());
     }
 
     public ColumnBatch batch() {
-        return new ColumnBatch(bytes.asSlice(headBytes(producerBytes())));
+        return new ColumnBatch(bytes.asSlice(bookmarkAt() + bookmarkBytes()));
     }
 
     public int sizeBytes() {
@@ -109,7 +117,21 @@ public record LogRecord(MemorySegment bytes) {
         return Short.toUnsignedInt(bytes.get(SHORT, 2));
     }
 
-    private static int headBytes(int producerBytes) {
-        return FIXED_BYTES + ((producerBytes + 7) & ~7);
+    private String bookmark() {
+        return bookmarkBytes() == 0
+                ? ""
+                : new String(bytes.asSlice(bookmarkAt(), bookmarkBytes()).toArray(JAVA_BYTE), UTF_8).replace("\0", "");
+    }
+
+    private int bookmarkAt() {
+        return FIXED_BYTES + padded(producerBytes());
+    }
+
+    private int bookmarkBytes() {
+        return Long.BYTES * Byte.toUnsignedInt(bytes.get(JAVA_BYTE, 1));
+    }
+
+    private static int padded(int length) {
+        return (length + 7) & ~7;
     }
 }

@@ -13,6 +13,7 @@ public final class Producer {
     private int generation;
     private long nextSequence;
     private List<Tenure> tenures = List.of();
+    private String bookmark = "";
 
     /** Position, rows and checksum of each batch. Once it is full it is a ring that starts at {@link #oldest}. */
     private long[] batches = {};
@@ -26,6 +27,7 @@ public final class Producer {
         generation = state.generation();
         nextSequence = state.nextSequence();
         tenures = state.tenures();
+        bookmark = state.bookmark();
         count = Math.min(state.batches().length / 3, REMEMBERED_BATCHES);
         batches = Arrays.copyOfRange(state.batches(), state.batches().length - 3 * count, state.batches().length);
     }
@@ -36,6 +38,10 @@ public final class Producer {
 
     public long nextSequence() {
         return nextSequence;
+    }
+
+    public String bookmark() {
+        return bookmark;
     }
 
     /** The tenure that wrote a sequence, or that would write it now. */
@@ -81,6 +87,9 @@ public final class Producer {
             batches = Arrays.copyOf(batches, 3 * Math.min(2 * count - 1, REMEMBERED_BATCHES));
         }
         enter(origin, 0);
+        if (!origin.bookmark().isEmpty()) {
+            bookmark = origin.bookmark();
+        }
         nextSequence = origin.sequence() + 1;
         int slot = slot(origin.sequence());
         batches[slot] = position;
@@ -114,7 +123,7 @@ public final class Producer {
         long[] ordered = new long[3 * count];
         System.arraycopy(batches, 3 * oldest, ordered, 0, 3 * (count - oldest));
         System.arraycopy(batches, 0, ordered, 3 * (count - oldest), 3 * oldest);
-        return new ProducerState(name, generation, nextSequence, ordered, tenures);
+        return new ProducerState(name, generation, nextSequence, ordered, tenures, bookmark);
     }
 
     private void enter(LogRecord.Origin origin, int holder) {

@@ -23,6 +23,7 @@ import java.util.List;
  * i64 lineage | u8 has shelves     (after the producers; not before format 3)
  * each producer: u16 n | n bytes of name | i32 generation | i64 next sequence | u8 n | n * (i64 position | i32 rows | i32 checksum)
  *                if the top bit of the last n is set: u8 n | n * (i32 generation | i32 holder | i64 first sequence | u8 mixed)
+ *                if its next bit is set: u16 n | n bytes of bookmark
  * each mark:     i64 record number | i64 position
  * </pre>
  *
@@ -35,6 +36,7 @@ public record Snapshot(
     static final int KEEPS_RECORDS = -1;
 
     private static final int HAS_TENURES = 0x80;
+    private static final int HAS_BOOKMARK = 0x40;
 
     public static Snapshot decode(MemorySegment bytes) {
         ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(JAVA_BYTE));
@@ -69,18 +71,25 @@ public record Snapshot(
     }
 
     static ProducerState readProducer(ByteBuf in) {
-        String name = in.readCharSequence(in.readUnsignedShortLE(), UTF_8).toString();
+        String name = readText(in);
         int generation = in.readIntLE();
         long nextSequence = in.readLongLE();
         int count = in.readUnsignedByte();
-        long[] batches = new long[3 * (count & ~HAS_TENURES)];
+        long[] batches = new long[3 * (count & ~(HAS_TENURES | HAS_BOOKMARK))];
         Arrays.setAll(batches, at -> at % 3 == 0 ? in.readLongLE() : in.readIntLE());
-        if ((count & HAS_TENURES) == 0) {
-            return new ProducerState(name, generation, nextSequence, batches);
-        }
+        List<Tenure> tenures = (count & HAS_TENURES) == 0 ? Tenure.upTo(generation) : readTenures(in);
+        String bookmark = (count & HAS_BOOKMARK) == 0 ? "" : readText(in);
+        return new ProducerState(name, generation, nextSequence, batches, tenures, bookmark);
+    }
+
+    private static List<Tenure> readTenures(ByteBuf in) {
         Tenure[] tenures = new Tenure[in.readUnsignedByte()];
         Arrays.setAll(tenures, _ -> new Tenure(in.readIntLE(), in.readIntLE(), in.readLongLE(), in.readBoolean()));
-        return new ProducerState(name, generation, nextSequence, batches, List.of(tenures));
+        return List.of(tenures);
+    }
+
+    private static String readText(ByteBuf in) {
+        return in.readCharSequence(in.readUnsignedShortLE(), UTF_8).toString();
     }
 
     static void writeProducer(ProducerState producer, ByteBuf out) {
@@ -88,7 +97,9 @@ public record Snapshot(
         long[] batches = producer.batches();
         out.writeShortLE(name.length).writeBytes(name).writeIntLE(producer.generation());
         List<Tenure> tenures = producer.tenures();
-        out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3 | (tenures.isEmpty() ? 0 : HAS_TENURES));
+        byte[] bookmark = producer.bookmark().getBytes(UTF_8);
+        int flags = (tenures.isEmpty() ? 0 : HAS_TENURES) | (bookmark.length == 0 ? 0 : HAS_BOOKMARK);
+        out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3 | flags);
         for (int at = 0; at < batches.length; at += 3) {
             out.writeLongLE(batches[at]).writeIntLE((int) batches[at + 1]).writeIntLE((int) batches[at + 2]);
         }
@@ -98,6 +109,9 @@ public record Snapshot(
         for (Tenure tenure : tenures) {
             out.writeIntLE(tenure.generation()).writeIntLE(tenure.holder());
             out.writeLongLE(tenure.firstSequence()).writeBoolean(tenure.mixed());
+        }
+        if (bookmark.length > 0) {
+            out.writeShortLE(bookmark.length).writeBytes(bookmark);
         }
     }
 

@@ -9,13 +9,15 @@ import java.util.List;
  * @param batches three numbers for each remembered batch, oldest first: its last position, rows and checksum. They end
  *     at sequence {@code nextSequence - 1}
  * @param tenures oldest first. The last is that of {@code generation}, unless that is 0
+ * @param bookmark that of the latest batch that had one, or empty
  */
-public record ProducerState(String producer, int generation, long nextSequence, long[] batches, List<Tenure> tenures) {
+public record ProducerState(
+        String producer, int generation, long nextSequence, long[] batches, List<Tenure> tenures, String bookmark) {
     public static final int REMEMBERED_BATCHES = 32;
 
     /** A producer of which it is not known which generation wrote what. */
     public ProducerState(String producer, int generation, long nextSequence, long[] batches) {
-        this(producer, generation, nextSequence, batches, Tenure.upTo(generation));
+        this(producer, generation, nextSequence, batches, Tenure.upTo(generation), "");
     }
 
     /** This state with a later change, whose batches may be only those written since. */
@@ -26,6 +28,11 @@ public record ProducerState(String producer, int generation, long nextSequence, 
         long[] joined = Arrays.copyOfRange(batches, keptStart, keptEnd + later.batches.length);
         System.arraycopy(later.batches, 0, joined, keptEnd - keptStart, later.batches.length);
         return new ProducerState(
-                producer, later.generation, later.nextSequence, joined, Tenure.join(tenures, later.tenures));
+                producer,
+                later.generation,
+                later.nextSequence,
+                joined,
+                Tenure.join(tenures, later.tenures),
+                later.bookmark.isEmpty() ? bookmark : later.bookmark);
     }
 }
