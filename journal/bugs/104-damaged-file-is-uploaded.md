@@ -23,5 +23,5 @@ file's own checksums find it.
 **Cost.** One more read of each uploaded file, from the page cache. No format changed.
 
 **Tests.** `StoreClientTest.aFileThatChangesOnTheDiskIsNeverStored` changes the file while its upload waits, for one PUT and for parts.
-`FailingDiskTest.aSealOrMergeThatTheDiskDamagesIsMadeAgain` shows that the lake recovers. Both need the new signature, so neither was run
-against the old code.
+`FailingDiskTest.aSealOrMergeThatTheDiskDamagesIsMadeAgain` shows that the lake recovers, and `SavedPiecesTest` covers pieces. The first fails
+with the checks taken out.

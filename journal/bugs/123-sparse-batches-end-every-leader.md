@@ -21,3 +21,5 @@ an ordinary table, and a merged file's row groups overlap a little more. Seals, 
 None of this was measured.
 
 **Tests.** `LeastHeapTest` seals and merges seven shapes side by side in a process with 144 MiB of heap, and compares every value (this one is `SPARSE`). `StepsTest` and `MemoryPoolTest` cover the shared pieces.
+`LeastHeapTest` needs the new classes, so it was not run against the old code. A cluster that 0.3.0 had left crashing on sparse, tall and
+skewed rows, with a bad value in a dropped column, came up and drained with every row.

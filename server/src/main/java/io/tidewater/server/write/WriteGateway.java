@@ -239,7 +239,7 @@ public final class WriteGateway implements RowWriter {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST, "This write does not belong in partition " + request.partition());
             }
-            BatchCheck.verify(request.batch(), table.schema());
+            BatchCheck.verify(request.batch(), table.schemas());
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         }
