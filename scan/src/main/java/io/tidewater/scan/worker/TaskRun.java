@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.Position;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
@@ -260,11 +261,11 @@ final class TaskRun {
         return unread;
     }
 
-    /** Of a range that spans epochs, nobody can tell. */
+    /** Of a range that spans epochs, only the last is counted. What is pinned is weighed again. */
     private static boolean areFew(PositionRanges ranges) {
         long rows = 0;
         for (int range = 0; range < ranges.size() && rows <= FEW_ROWS; range++) {
-            rows += ranges.through(range) - ranges.after(range);
+            rows += Math.min(ranges.through(range) - ranges.after(range), Position.index(ranges.through(range)));
         }
         return rows <= FEW_ROWS;
     }

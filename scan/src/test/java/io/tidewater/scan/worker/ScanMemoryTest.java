@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +33,7 @@ class ScanMemoryTest extends ScanFixture {
                         .drain())
                 .isInstanceOfSatisfying(
                         TidewaterException.class,
-                        e -> assertThat(e.code().isTransient()).isTrue());
+                        e -> assertThat(e.code()).isIn(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT));
 
         var waiting = scan(many);
         taken.forEach(MemoryPool.Reservation::close);
