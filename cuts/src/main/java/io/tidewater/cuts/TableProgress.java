@@ -6,6 +6,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,6 +45,31 @@ public record TableProgress(
             long[] positions,
             int[] lagMillis,
             @Nullable String[] reasons) {}
+
+    /** Why a view or index fails can quote a row, so only those who may read the table are told. */
+    public TableProgress shownTo(Access access) {
+        return access.allows(Access.Right.READ, table.definition())
+                ? this
+                : new TableProgress(
+                        table,
+                        stages.stream().map(TableProgress::withoutRows).toList(),
+                        schemaVersion,
+                        floors,
+                        changeCounts);
+    }
+
+    private static OfStage withoutRows(OfStage stage) {
+        if (stage.stage().derivedId() == 0) {
+            return stage;
+        }
+        @Nullable String[] reasons = stage.reasons().clone();
+        for (int partition = 0; partition < reasons.length; partition++) {
+            if (!Objects.requireNonNullElse(reasons[partition], "").isEmpty()) {
+                reasons[partition] = "it is held up; a key that may read the table is told why";
+            }
+        }
+        return new OfStage(stage.stage(), stage.positions(), stage.lagMillis(), reasons);
+    }
 
     public Watermarks toWatermarks() {
         Map<String, Watermarks.Stage> byName = new LinkedHashMap<>();

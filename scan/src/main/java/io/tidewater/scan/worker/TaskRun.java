@@ -1,12 +1,12 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.core.Position;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;

@@ -1,11 +1,11 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.spi.node.MemoryPool;

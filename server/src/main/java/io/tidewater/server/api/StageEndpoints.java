@@ -87,6 +87,7 @@ public final class StageEndpoints {
         Watermarks watermarks = services.stages()
                 .progress(tableId(exchange, names, deadline), deadline)
                 .join()
+                .shownTo(exchange.access())
                 .toWatermarks();
         Exchange.Answer answer = exchange.stream("application/json");
         WatermarkJson.write(answer, watermarks, null);
@@ -113,7 +114,7 @@ public final class StageEndpoints {
                 TableProgress progress = services.stages()
                         .progress(tableId, Deadline.afterMillis(HEARTBEAT_MILLIS))
                         .join();
-                Watermarks now = progress.toWatermarks();
+                Watermarks now = progress.shownTo(exchange.access()).toWatermarks();
                 WatermarkJson.sendEvent(answer, now, sent);
                 sent = now;
                 if (isAbandonedWithin(exchange, Math.min(intervalMillis, end.remainingMillis()))) {

@@ -67,7 +67,10 @@ public final class NativeEndpoints {
             Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
             return services.tables().byName(request.table(), deadline).thenCompose(table -> {
                 Stages.requireAnyRight(caller.access(), table.definition());
-                return services.stages().watermarks(table.definition().id(), deadline);
+                return services.stages()
+                        .progress(table.definition().id(), deadline)
+                        .thenApplyAsync(
+                                progress -> progress.shownTo(caller.access()).toWatermarks());
             });
         });
         serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
