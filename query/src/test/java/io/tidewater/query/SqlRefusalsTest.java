@@ -19,11 +19,13 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
+import io.tidewater.sql.statement.Tokens;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -280,6 +282,23 @@ class SqlRefusalsTest {
             assertThat(rows(listing, reader)).as(listing).isNotEmpty();
             assertThat(rows(listing, stranger)).as(listing).isEmpty();
         }
+    }
+
+    @Test
+    void aRightOnANameThatHasJustBecomeFreeDoesNotGiveThatName() {
+        Access ofDroppedTable = (_, table) -> table.equals("mine") || table.equals("readings");
+        for (String statement : List.of("CREATE TABLE mine (a INT)", "ALTER TABLE readings RENAME TO mine")) {
+            assertThat(refusal(statement, ofDroppedTable).code()).as(statement).isEqualTo(ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void paddingDoesNotHideAStatementFromTheLogs() {
+        String padded = "/*" + "routine ".repeat(600) + "*/ DROP" + " ".repeat(5_000) + "TABLE invoices PURGE";
+        assertThat(Tokens.condense(padded, Audit.MAX_CHARS)).isEqualTo("DROP TABLE invoices PURGE");
+        refusal(padded, Access.ALL);
+        assertThat(rows("SELECT count(*) FROM system.queries WHERE sql = 'DROP TABLE invoices PURGE'", Access.ALL))
+                .hasToString("[[1]]");
     }
 
     @Test

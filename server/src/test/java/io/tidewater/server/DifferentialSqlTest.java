@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.server.sql.Answer;
 import io.tidewater.server.sql.GeneratedQuery;
+import io.tidewater.server.sql.Namesakes;
 import io.tidewater.server.sql.PlainDuck;
 import io.tidewater.server.sql.QueryGenerator;
 import io.tidewater.server.sql.SampleTables;
@@ -98,6 +99,35 @@ class DifferentialSqlTest {
             assertThat(uses).containsOnlyKeys(STRATEGIES);
             assertThat(refusedByBoth).isLessThan(QUERIES / 20);
         }
+    }
+
+    /** Each statement runs under several definitions of its tables, so whatever a node has kept of it is out of date. */
+    @Test
+    void clashingNamesAndParametersGetThePlainAnswerAcrossDefinitions() throws SQLException {
+        List<String> failures = new ArrayList<>();
+        int runs = 0;
+        for (int round = 0; round < 2 && failures.size() < MAX_REPORTED; round++) {
+            for (String sql : new Namesakes(FIRST_SEED + round).definitions()) {
+                client.query(sql).close();
+                plain.execute(sql.replaceFirst(" WITH \\(.*\\)$", ""));
+            }
+            for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * QUERIES && failures.size() < MAX_REPORTED; seed++) {
+                for (GeneratedQuery query : new Namesakes(seed).queries()) {
+                    // Most are invalid, and a few of those are enough.
+                    if (seed % 20 != 0 && !plain.takes(query.plainSql())) {
+                        break;
+                    }
+                    String where = "round %d, seed %d".formatted(round, seed);
+                    difference(query, false)
+                            .ifPresent(found -> failures.add(
+                                    "%s: %s%n  %s %s%n".formatted(where, found, query.sql(), query.parameters())));
+                    runs++;
+                }
+            }
+        }
+        System.out.printf("%d queries of clashing names, of which both refused %d%n", runs, refusedByBoth);
+        assertThat(String.join("", failures)).isEmpty();
+        assertThat(refusedByBoth).isLessThan(runs / 2);
     }
 
     @Test

@@ -63,7 +63,13 @@ class NamesTest {
                 "SELECT wh FROM readings r JOIN meters m USING (meter) WHERE \"zähler\" = 2",
                 "SELECT wh, -wh AS \"zähler\" FROM readings ORDER BY \"ZÄHLER\", wh LIMIT 2",
                 "WITH \"é\" AS (SELECT 1 AS x), \"É\" AS (SELECT 2 AS x) FROM \"é\"",
-                "SELECT wh, price FROM readings t, tariffs t WHERE wh = 1 AND price = 3"
+                "SELECT wh, price FROM readings t, tariffs t WHERE wh = 1 AND price = 3",
+                "SELECT main.readings.wh FROM main.readings WHERE main.readings.meter = 1",
+                "PIVOT (SELECT meter, chr(97 + region) AS phase, wh FROM readings) ON phase IN (a, b) USING sum(wh)",
+                "PIVOT (SELECT meter, 'a' AS x, 'b' AS y, wh FROM readings) ON (x, y) IN ((a, b)) USING sum(wh)",
+                "SELECT min(wh) FROM readings UNION ALL SELECT max(price) FROM tariffs ORDER BY min(wh) DESC LIMIT 1",
+                "SELECT day FROM readings r GROUP BY day UNION ALL SELECT price FROM tariffs ORDER BY r.day LIMIT 2",
+                "SELECT day + 1 FROM readings GROUP BY day UNION ALL SELECT price FROM tariffs ORDER BY day + 1 LIMIT 2"
             })
     void aNameThatOthersHaveToo(String sql) throws SQLException {
         assertSame(sql, sql);
@@ -175,6 +181,27 @@ class NamesTest {
         assertSame("FROM inserted", "FROM inserted");
         assertThatThrownBy(() -> rows("INSERT INTO inserted VALUES (1, 1) /* , (2, 2)"))
                 .hasMessageContaining("unterminated");
+    }
+
+    @Test
+    void jsonsNullIsInsertedAsNull() {
+        rows("CREATE TABLE volts (v INTEGER)");
+        rows("INSERT INTO volts SELECT unnest(['230', 'null'])::JSON");
+        assertThatThrownBy(() -> rows("INSERT INTO volts SELECT '\"high\"'::JSON"))
+                .hasMessageContaining("not a valid");
+        assertThat(rows("FROM volts ORDER BY v")).isEqualTo("[[230], [null]]");
+    }
+
+    @Test
+    void zerosHaveNoSignInListsOrOnASideOfAUnion() {
+        rows("CREATE TABLE zeros (x FLOAT(53))");
+        rows("INSERT INTO zeros VALUES ('-0.0')");
+        for (String sql : List.of(
+                "SELECT min(x) OVER () FROM zeros UNION ALL SELECT x FROM zeros WHERE false",
+                "SELECT #1[1] FROM (SELECT min(x, 1) FROM zeros)",
+                "SELECT #1[1] FROM (SELECT DISTINCT [x] FROM zeros)")) {
+            assertThat(rows(sql)).as(sql).isEqualTo("[[0.0]]");
+        }
     }
 
     private static void assertSame(String sql, String plainSql) throws SQLException {

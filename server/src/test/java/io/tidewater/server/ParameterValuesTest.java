@@ -8,6 +8,7 @@ import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +107,21 @@ class ParameterValuesTest {
                     .as(fraction)
                     .isEqualTo("[[1]]");
         }
+    }
+
+    @Test
+    void anArrayAfterInActsAsAList() {
+        Map.of("wh NOT IN $1", "[[1]]", "wh IN $1", "[[0]]", "wh <> ALL($1)", "[[0]]", "7 IN $1[2:]", "[[1]]")
+                .forEach((condition, count) -> {
+                    Map<String, Object> request = Map.of(
+                            "sql",
+                            "SELECT count(*) FROM t WHERE " + condition,
+                            "params",
+                            List.of(Arrays.asList(null, 7)));
+                    assertThat(cluster.post(0, "/v1/sql", request).ok().get("rows"))
+                            .as(condition)
+                            .hasToString(count);
+                });
     }
 
     @Test

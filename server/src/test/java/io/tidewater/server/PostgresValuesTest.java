@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,55 @@ class PostgresValuesTest extends PostgresFixture {
             // The driver prepares it again by itself.
             assertThat(rows(select.executeQuery())).isEqualTo(run(prepared, "SELECT x AS again FROM " + table));
         }
+    }
+
+    @Test
+    void floatAndNumericMeanWhatTheyDoInPostgres() throws SQLException {
+        run("CREATE TABLE floats (a FLOAT, float FLOAT NOT NULL, fine DECIMAL(20,8))");
+        run("ALTER TABLE floats ADD COLUMN b float");
+        try (PreparedStatement insert =
+                connection.prepareStatement("INSERT INTO floats VALUES (?::FLOAT, CAST(? AS float), ?::NUMERIC, ?)")) {
+            for (int index = 1; index <= 4; index++) {
+                insert.setObject(index, index == 3 ? "0.00012" : "123456789.125", Types.OTHER);
+            }
+            insert.executeUpdate();
+        }
+        assertThat(run("SELECT * FROM (SELECT a, b, fine, floats.float AS float FROM floats)"))
+                .containsExactly("123456789.125|123456789.125|0.00012000|123456789.125");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\u3000INSERT INTO %s VALUES (1)", "\u2003insert\u00A0INTO %s VALUES (1)"})
+    void noSpellingOfAWriteEscapesItsBlock(String insert) throws SQLException {
+        String table = "spaced_" + (int) insert.charAt(0);
+        run("CREATE TABLE " + table + " (n INTEGER)");
+        run("BEGIN");
+        run(insert.formatted(table));
+        run("ROLLBACK");
+        run("BEGIN READ ONLY");
+        run("RESET ALL");
+        assertThat(stateOf(() -> run("INSERT INTO " + table + " VALUES (1)"))).isEqualTo("25006");
+        run("ROLLBACK");
+        assertThat(stateOf(() -> run("ınsert INTO " + table + " VALUES (1)"))).isEqualTo("42601");
+        assertThat(run("SELECT count(*) FROM " + table)).containsExactly("0");
+    }
+
+    @Test
+    void anInsertThatReadsGivesItsCutInABlockAndOverHttp() throws SQLException {
+        run("CREATE TABLE metered (id INTEGER); CREATE TABLE billed (id INTEGER); SELECT * FROM metered");
+        String copy = "INSERT INTO billed SELECT id FROM metered";
+        for (int id = 0; id < 2; id++) {
+            run("SET tidewater.since = '%s'".formatted(run("SHOW tidewater.cut").getFirst()));
+            run(other, "INSERT INTO metered VALUES (%d)".formatted(id));
+            run("BEGIN; " + copy + "; COMMIT");
+        }
+        assertThat(run(other, "SELECT id FROM billed ORDER BY id")).containsExactly("0", "1");
+
+        var answer = cluster.post(0, "/v1/sql", Map.of("sql", copy)).ok();
+        assertThat(answer.get("behind")).hasToString("[]");
+        Map<String, Object> readOn =
+                Map.of("sql", "FROM metered", "since", List.of(answer.get("cut").asText()));
+        assertThat(cluster.post(0, "/v1/sql", readOn).ok().get("rows")).hasToString("[]");
     }
 
     @Test

@@ -76,6 +76,22 @@ class DuckEngineTest {
     }
 
     @Test
+    void theTopRowsOfAPartOfAFileAreFound(@TempDir Path directory) {
+        Path file = directory.resolve("rows.parquet");
+        rows(
+                "COPY (SELECT range AS id, -range AS wh FROM range(1000)) TO '%s' (FIELD_IDS {id: 11, wh: 12})"
+                        .formatted(file),
+                Map.of());
+        Input part = new Input.TableRows(
+                List.of(new Column(11, "id", ColumnType.BIGINT, true), new Column(12, "wh", ColumnType.BIGINT, true)),
+                List.of(),
+                List.of(new Input.Files(List.of(file), null, new Input.RowSpan(100, 500))));
+
+        assertThat(rows("SELECT id, wh FROM t ORDER BY wh DESC LIMIT 2", Map.of("t", part)))
+                .hasToString("[[100, -100], [101, -101]]");
+    }
+
+    @Test
     void unusedParametersAreIgnoredAndTextIsALiteral() {
         Statement statement = new Statement(
                 "SELECT length('$1') = 2 AND DATE '2020-01-02' > $3", List.of(1, 2, "2020-01-01"), Map.of());

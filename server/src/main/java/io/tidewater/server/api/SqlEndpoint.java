@@ -1,6 +1,10 @@
 package io.tidewater.server.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -11,6 +15,7 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.server.format.JsonResult;
 import io.tidewater.server.format.RowFormat;
 import io.tidewater.server.format.TextValues;
 import io.tidewater.server.http.Arguments;
@@ -24,6 +29,7 @@ import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,7 +136,15 @@ public final class SqlEndpoint {
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
         WriteAck write = result.head().write();
         if (write != null) {
-            Json.send(exchange, 200, Json.ack(write));
+            ObjectNode ack = Json.ack(write);
+            if (!result.head().cut().cuts().isEmpty()) {
+                StringWriter behind = new StringWriter();
+                try (JsonGenerator json = new JsonFactory().createGenerator(behind)) {
+                    JsonResult.writeLaggards(json, result.head().behind());
+                }
+                ack.put("cut", result.head().cut().toString()).putRawValue("behind", new RawValue(behind.toString()));
+            }
+            Json.send(exchange, 200, ack);
             return;
         }
         Exchange.Answer answer = exchange.stream(format.contentType());

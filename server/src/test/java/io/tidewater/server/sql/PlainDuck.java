@@ -37,6 +37,15 @@ public final class PlainDuck implements AutoCloseable {
         }
     }
 
+    /** Whether the statement binds. */
+    public boolean takes(String sql) {
+        try (PreparedStatement _ = connection.prepareStatement(sql)) {
+            return true;
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
     public void insert(String table, List<Object> row) throws SQLException {
         String places = String.join(", ", Collections.nCopies(row.size(), "?"));
         try (PreparedStatement insert =

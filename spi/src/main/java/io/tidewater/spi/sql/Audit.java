@@ -7,8 +7,10 @@ import org.slf4j.LoggerFactory;
 
 /** Logs who changes definitions and keys. */
 public final class Audit {
+    /** Of what was done, in one line. */
+    public static final int MAX_CHARS = 4_000;
+
     private static final Logger LOG = LoggerFactory.getLogger("audit");
-    private static final int MAX_CHARS = 4_000;
 
     private Audit() {}
 

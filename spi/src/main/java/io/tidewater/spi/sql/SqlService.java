@@ -1,5 +1,6 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
@@ -14,8 +15,8 @@ public interface SqlService {
     /** The types of a statement's parameters and result. */
     record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
 
-    /** What an INSERT would write. */
-    record Insertion(TableDefinition table, ColumnBatch rows) {}
+    /** What an INSERT would write, and the cut at which it has read. */
+    record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
 
     default QueryResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());

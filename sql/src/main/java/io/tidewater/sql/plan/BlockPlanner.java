@@ -52,8 +52,43 @@ final class BlockPlanner {
         mentions = new Mentions(block, select);
     }
 
-    /** The block's own subqueries must have been planned already. */
-    static Query plan(Query block, Context context) {
+    /** Plans all blocks, the innermost first. */
+    static Query plan(Query query, Context context) {
+        return plan(query, context, false);
+    }
+
+    /** Whether the ORDER BY of a set operation names an expression of one of its sides, which must then keep their form. */
+    static boolean ordersByExpression(Query block) {
+        Query first = block;
+        while (first.body() instanceof Query.SetOperation operation) {
+            first = operation.parts().getFirst();
+        }
+        List<Expr> names = ((Select) first.body())
+                .items().stream()
+                        .<Expr>map(item -> Expr.Name.of(item.columnName()))
+                        .toList();
+        return block.body() instanceof Query.SetOperation
+                && !block.orderBy().stream()
+                        .map(Order::value)
+                        .allMatch(key -> key instanceof Expr.Literal
+                                || key.equals(Mentions.ORDER_BY_ALL)
+                                || names.contains(key));
+    }
+
+    private static Query plan(Query block, Context context, boolean keepsForm) {
+        List<Query> fixedSides =
+                block.body() instanceof Query.SetOperation operation && (keepsForm || ordersByExpression(block))
+                        ? operation.parts()
+                        : List.of();
+        return planOwn(
+                block.mapQueries(inner -> plan(inner, context, fixedSides.contains(inner))),
+                keepsForm
+                        ? new Context(
+                                context.sources(), context.smallTables(), false, context.binder(), context.reads())
+                        : context);
+    }
+
+    private static Query planOwn(Query block, Context context) {
         return block.body() instanceof Select select
                         && select.from()
                                 .nodes(Relation.Table.class)

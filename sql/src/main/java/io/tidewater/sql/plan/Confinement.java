@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Lets a query call listed functions alone, and gives it one reading of the clock. */
 public final class Confinement {
@@ -52,12 +54,40 @@ public final class Confinement {
 
     static Query apply(Query query) {
         query.blocks().forEach(Expansion::check);
-        return keepNames(query).rewrite(block -> {
+        return withoutSchemas(keepNames(query)).rewrite(block -> {
             if (block.body() instanceof Select select) {
                 select.from().nodes(Relation.TableFunction.class).forEach(Confinement::checkTableFunction);
             }
             return block.mapExpressions(expr -> expr.rewrite(Confinement::confine));
         });
+    }
+
+    /** Tables will go by their aliases alone, so {@code public.readings.wh} becomes {@code readings.wh}. */
+    private static Query withoutSchemas(Query query) {
+        if (query.allNodes().noneMatch(Confinement::mayHaveSchema)) {
+            return query;
+        }
+        List<Relation> relations = query.blocks()
+                .flatMap(block ->
+                        block.body() instanceof Select select ? select.from().nodes() : Stream.empty())
+                .map(relation -> relation instanceof Relation.Table table
+                        ? new Relation.Table(table.path(), table.alias().orNamed(table.name()))
+                        : relation)
+                .toList();
+        Predicate<String> isRelation =
+                name -> relations.stream().anyMatch(relation -> Identifiers.same(relation.aliasName(), name));
+        return query.rewriteExpressions(node -> mayHaveSchema(node)
+                        && node instanceof Expr.Name(List<String> path)
+                        && !isRelation.test(path.getFirst())
+                        && isRelation.test(path.get(1))
+                ? new Expr.Name(path.subList(1, path.size()))
+                : node);
+    }
+
+    private static boolean mayHaveSchema(Expr node) {
+        return node instanceof Expr.Name(List<String> path)
+                && path.size() > 2
+                && (Relation.Table.isSchema(path.getFirst()) || Identifiers.same(path.getFirst(), "system"));
     }
 
     /** DuckDB names a column after its expression, so one that planning will change is named now. */

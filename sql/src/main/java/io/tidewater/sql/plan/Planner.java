@@ -135,9 +135,8 @@ public final class Planner {
         shape.statement().clockWords().refuseMade(query, columns, binder);
         BlockPlanner.Context context =
                 new BlockPlanner.Context(sources, shape.smallTables(), shape.pushesWork(), binder, new ArrayList<>());
-        Query planned = InnerFilters.apply(query, sources)
-                .rewriteExpressions(Planner::narrowExists)
-                .rewrite(block -> BlockPlanner.plan(block, context));
+        Query planned = BlockPlanner.plan(
+                InnerFilters.apply(query, sources).rewriteExpressions(Planner::narrowExists), context);
         List<Read> reads = List.copyOf(context.reads());
         String sql = binder.print(UnsignedZeros.apply(planned, reads, columns, binder));
         return new Plan(sql, reads, columns, StepPlanner.plan(planned, reads, columns));

@@ -17,8 +17,8 @@ import io.tidewater.sql.tree.SqlPrinter;
 import io.tidewater.sql.tree.TypeNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -87,6 +87,8 @@ final class TextUses {
     private final Query numbered;
 
     private final List<Place> places = new ArrayList<>();
+    /** By use, those that are settled. */
+    private final Map<Integer, Reading> readings = new HashMap<>();
     /** All about the values that can bear on a type. */
     private final String signature;
 
@@ -110,17 +112,18 @@ final class TextUses {
 
     /** @param shown whether the statement's own columns go to the client as they are */
     Query settle(boolean shown) {
-        Reading[] readings = new Reading[parameters.size()];
-        for (Place place : places) {
-            Map<Kind, Reading> byKind = new EnumMap<>(Kind.class);
-            for (int use : place.uses()) {
-                Kind kind = kindOf(use);
-                readings[use] = kind == null
-                        ? Reading.AS_GIVEN
-                        : byKind.computeIfAbsent(kind, _ -> read(place, use, kind, shown));
+        // Fractions come first, since DuckDB often cannot bind their arithmetic until they are numbers.
+        for (Kind kind : Kind.values()) {
+            for (Place place : places) {
+                List<Integer> uses =
+                        place.uses().stream().filter(use -> kindOf(use) == kind).toList();
+                if (!uses.isEmpty()) {
+                    Reading reading = read(place, uses.getFirst(), kind, shown);
+                    uses.forEach(use -> readings.put(use, reading));
+                }
             }
         }
-        return fill(numbered, use -> switch (readings[use]) {
+        return fill(numbered, use -> switch (readings.getOrDefault(use, Reading.AS_GIVEN)) {
             case AS_GIVEN -> parameters.get(use);
             case IN_UTC -> Expr.Literal.of(((TimeText) valueOf(use)).inUtc());
             case TYPED -> typed(use);
@@ -161,7 +164,7 @@ final class TextUses {
         }
         return value instanceof BigDecimal number
                 ? number.precision() + "." + number.scale()
-                : value.getClass().getName();
+                : value.getClass().getName() + " " + kindOf(use);
     }
 
     private Reading read(Place place, int use, Kind kind, boolean shown) {
@@ -324,7 +327,9 @@ final class TextUses {
     }
 
     private Expr literal(int use) {
-        return arguments.literal(parameters.get(use));
+        return kindOf(use) == Kind.FRACTION && readings.get(use) == Reading.TYPED
+                ? typed(use)
+                : arguments.literal(parameters.get(use));
     }
 
     private Expr typed(int use) {

@@ -9,8 +9,8 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * {@link Step.Group} does.
  */
 final class UnsignedZeros {
-    private static final Set<String> FLOATING = Set.of("REAL", "FLOAT", "DOUBLE");
+    private static final Pattern FLOATING = Pattern.compile("(REAL|FLOAT|DOUBLE)(\\[])*");
 
     private final Binder binder;
 
@@ -37,7 +37,7 @@ final class UnsignedZeros {
     }
 
     private Query inWhole(Query block, List<Query.Cte> outerCtes) {
-        Query inner = inSubqueries(block, outerCtes);
+        Query inner = inSubqueries(block, outerCtes, false);
         Query changed = inItems(inner, outerCtes);
         boolean chooses = chooses(block);
         // A correlated subquery does not bind alone, and stays as it is.
@@ -83,8 +83,8 @@ final class UnsignedZeros {
         return block.withBody(select.withItems(Item.map(select.items(), value -> value.rewrite(change))));
     }
 
-    /** The sides of a set operation keep their form, since its ORDER BY may name their expressions. */
-    private Query inSubqueries(Query block, List<Query.Cte> outerCtes) {
+    /** The sides of a set operation keep their form if its ORDER BY names their expressions, or if it is recursive. */
+    private Query inSubqueries(Query block, List<Query.Cte> outerCtes, boolean isFixed) {
         List<Query.Cte> ctes = block.ctes();
         return block.mapQueries(inner -> {
             int own = ctes.stream().map(Query.Cte::query).toList().indexOf(inner);
@@ -92,9 +92,9 @@ final class UnsignedZeros {
                             outerCtes.stream(), ctes.stream().limit(own < 0 ? ctes.size() : own))
                     .toList();
             boolean keepsForm = own < 0
-                    ? block.body() instanceof Query.SetOperation
+                    ? block.body() instanceof Query.SetOperation && (isFixed || BlockPlanner.ordersByExpression(block))
                     : ctes.get(own).recursive();
-            return keepsForm ? inSubqueries(inner, visible) : inWhole(inner, visible);
+            return keepsForm ? inSubqueries(inner, visible, true) : inWhole(inner, visible);
         });
     }
 
@@ -128,15 +128,24 @@ final class UnsignedZeros {
     }
 
     private static Expr unsigned(Expr value, ResultColumn column) {
-        return isFloating(column)
-                ? Operator.CASE.of(
-                        Expr.Call.of("isnan", value),
-                        Expr.Cast.of(Expr.Literal.of("NaN"), column.sqlType()),
-                        Expr.Call.of("+", value, Expr.Literal.of(0)))
-                : value;
+        return isFloating(column) ? unsigned(value, column.sqlType()) : value;
+    }
+
+    private static Expr unsigned(Expr value, String type) {
+        if (type.endsWith("[]")) {
+            Expr element = Expr.Name.of("signed_element");
+            return Expr.Call.of(
+                    "list_transform",
+                    value,
+                    Operator.LAMBDA.of(element, unsigned(element, type.substring(0, type.length() - 2))));
+        }
+        return Operator.CASE.of(
+                Expr.Call.of("isnan", value),
+                Expr.Cast.of(Expr.Literal.of("NaN"), type),
+                Expr.Call.of("+", value, Expr.Literal.of(0)));
     }
 
     private static boolean isFloating(ResultColumn column) {
-        return FLOATING.contains(column.sqlType());
+        return FLOATING.matcher(column.sqlType()).matches();
     }
 }

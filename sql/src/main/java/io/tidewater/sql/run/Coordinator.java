@@ -168,7 +168,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             }
             Inserts.Rows rows = inserts.evaluate(insert, query);
             query.end(null);
-            return new Insertion(rows.table(), rows.batch());
+            return new Insertion(rows.table(), rows.batch(), rows.cut());
         });
     }
 

@@ -22,6 +22,7 @@ import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.CommandParser;
 import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.statement.Tokens;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
@@ -74,7 +75,7 @@ final class Ddl {
     }
 
     void run(Command.Definition command, RunningQuery query) {
-        Audit.run(query.access(), query.sql(), () -> runUntilJudged(command, query));
+        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), () -> runUntilJudged(command, query));
     }
 
     private void runUntilJudged(Command.Definition command, RunningQuery query) {
@@ -123,6 +124,7 @@ final class Ddl {
                 query.access().require(Access.Right.ADMIN, create.name());
                 TableDefinition table = Definitions.create(create, newId());
                 if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
+                    requireRightToName(query);
                     awaitChange(cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
@@ -193,6 +195,7 @@ final class Ddl {
         if (alter.change() instanceof Command.RenameTable(String newName) && !newName.equalsIgnoreCase(table.name())) {
             query.access().require(Access.Right.ADMIN, newName);
             isFree(newName, false, ObjectKind.TABLE);
+            requireRightToName(query);
         }
         Deadline deadline = query.deadline();
         TableDefinition altered = Definitions.alter(
@@ -310,6 +313,11 @@ final class Ddl {
                     Names.label(taken.get().kind()), taken.get().name());
         }
         return taken.isEmpty();
+    }
+
+    /** A right on the table that had a name a moment ago does not let the caller give that name to another. */
+    private static void requireRightToName(RunningQuery query) {
+        query.access().require(Access.Right.ADMIN, "");
     }
 
     private long newId() {

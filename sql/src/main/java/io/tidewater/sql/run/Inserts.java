@@ -208,15 +208,27 @@ final class Inserts {
     private static List<Expr> pairs(IntFunction<Expr> values, List<Column> columns) {
         List<Expr> pairs = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            pairs.add(
-                    new Expr.Cast(values.apply(index), columns.get(index).type().toString(), true));
-            // DuckDB is slow over a long VALUES, so it is spared what is known already.
-            pairs.add(
-                    values.apply(index) instanceof Expr.Literal literal
-                            ? Expr.Literal.of(literal.equals(Expr.Literal.NULL))
-                            : Operator.IS_NULL.of(values.apply(index)));
+            String type = columns.get(index).type().toString();
+            pairs.add(new Expr.Cast(values.apply(index), type, true));
+            pairs.add(isNull(values.apply(index), type));
         }
         return pairs;
+    }
+
+    private static Expr isNull(Expr value, String type) {
+        // DuckDB is slow over a long VALUES, so it is spared what is known already.
+        if (value instanceof Expr.Literal literal) {
+            return Expr.Literal.of(literal.equals(Expr.Literal.NULL));
+        }
+        if (!(value instanceof Expr.Positional)) {
+            return Operator.IS_NULL.of(value);
+        }
+        // JSON's null is a value, which a cast rightly makes NULL.
+        return Operator.CASE.of(
+                Operator.EQUAL.of(Expr.Call.of("typeof", value), Expr.Literal.of("JSON")),
+                Operator.COALESCE.of(
+                        Operator.TRY.of(Operator.IS_NULL.of(Expr.Cast.of(value, type))), Expr.Literal.of(false)),
+                Operator.IS_NULL.of(value));
     }
 
     private static void requireWidth(int width, List<Column> columns) {

@@ -13,6 +13,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.statement.Tokens;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -231,7 +232,7 @@ final class QueryLog implements AutoCloseable {
         return new Summary(
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
-                shorten(query.sql()),
+                shorten(Tokens.condense(query.sql(), MAX_SQL_CHARS)),
                 query.tables().stream().map(TableDefinition::name).distinct().toList(),
                 query.tables().stream().map(TableDefinition::id).toList(),
                 query.startedAt().toEpochMilli(),

@@ -5,6 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.Tokens.Token;
+import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
@@ -20,10 +21,8 @@ public final class CommandParser {
     private static final Set<String> CONSTRAINT_WORDS =
             Set.of("PRIMARY", "UNIQUE", "FOREIGN", "CHECK", "CONSTRAINT", "DEFAULT", "REFERENCES");
 
+    private static final int REAL_PRECISION = 24;
     private static final Set<String> SMALL_INTEGERS = Set.of("smallint", "int2", "tinyint");
-
-    /** The names that other systems give to the one schema in which all tables live. */
-    private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
 
     private final Tokens tokens;
 
@@ -41,8 +40,7 @@ public final class CommandParser {
 
     /** The table's own name, in a path that may start with a schema. */
     public static String tableName(List<String> path) {
-        if (path.size() > 2
-                || (path.size() == 2 && !SCHEMAS.contains(path.getFirst().toLowerCase(Locale.ROOT)))) {
+        if (path.size() > 2 || (path.size() == 2 && !Relation.Table.isSchema(path.getFirst()))) {
             throw SqlErrors.invalid(
                     "%s is not a table: there are only your own, and the read-only ones of the schema system",
                     String.join(".", path));
@@ -183,6 +181,12 @@ public final class CommandParser {
             name += " with time zone";
         } else if (tokens.accept("WITHOUT TIME ZONE")) {
             name += " without time zone";
+        }
+        if (name.equalsIgnoreCase("float")
+                && sizes.size() == 1
+                && sizes.getFirst().matches("[1-4]?\\d|5[0-3]")) {
+            // The size is in bits of precision.
+            return Integer.parseInt(sizes.getFirst()) <= REAL_PRECISION ? ColumnType.REAL : ColumnType.DOUBLE;
         }
         // Iceberg has no narrower integer.
         name = SMALL_INTEGERS.contains(name.toLowerCase(Locale.ROOT)) ? "integer" : name;

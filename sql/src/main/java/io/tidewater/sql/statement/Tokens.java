@@ -1,6 +1,7 @@
 package io.tidewater.sql.statement;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -42,6 +43,21 @@ public final class Tokens {
         return -1;
     }
 
+    /** For a log that keeps so many characters: a longer statement loses its comments and runs of spaces, which could hide it. */
+    public static String condense(String sql, int maxChars) {
+        if (sql.length() <= maxChars) {
+            return sql;
+        }
+        StringBuilder text = new StringBuilder();
+        Tokens tokens = new Tokens(sql);
+        for (int end = tokens.next.start; tokens.next.kind != Kind.END && text.length() <= maxChars; ) {
+            Token token = tokens.take();
+            text.append(token.start > end ? " " : "").append(sql, token.start, token.end);
+            end = token.end;
+        }
+        return text.toString();
+    }
+
     Token peek() {
         return next;
     }
@@ -64,7 +80,7 @@ public final class Tokens {
     boolean accept(String words) {
         Token before = next;
         for (String word : words.split(" ", -1)) {
-            if ((next.kind != Kind.WORD && next.kind != Kind.SYMBOL) || !next.text.equalsIgnoreCase(word)) {
+            if ((next.kind != Kind.WORD && next.kind != Kind.SYMBOL) || !Identifiers.same(next.text, word)) {
                 next = before;
                 return false;
             }
@@ -97,7 +113,8 @@ public final class Tokens {
 
     /** The next word in capitals, or empty. */
     String keyword() {
-        return next.kind == Kind.WORD ? next.text.toUpperCase(Locale.ROOT) : "";
+        String capitals = next.kind == Kind.WORD ? next.text.toUpperCase(Locale.ROOT) : "";
+        return Identifiers.same(capitals, next.text) ? capitals : "";
     }
 
     TidewaterException expected(String what) {
@@ -151,7 +168,7 @@ public final class Tokens {
     private int skipBlanks(int from) {
         int index = from;
         while (index < sql.length()) {
-            int after = Character.isWhitespace(sql.charAt(index)) ? index + 1 : afterComment(index);
+            int after = Identifiers.isSpace(sql.charAt(index)) ? index + 1 : afterComment(index);
             if (after == index) {
                 break;
             }
@@ -182,6 +199,6 @@ public final class Tokens {
     }
 
     private static boolean isWordPart(char c) {
-        return c == '_' || c > 127 || Character.isLetterOrDigit(c);
+        return c > 127 ? !Identifiers.isSpace(c) : c == '_' || Character.isLetterOrDigit(c);
     }
 }

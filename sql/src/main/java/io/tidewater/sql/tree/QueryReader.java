@@ -165,9 +165,17 @@ final class QueryReader {
                 names.isEmpty() ? readAll(node.path("pivot_expressions")) : names,
                 list(
                         node.path("entries"),
-                        entry -> new Item(
-                                ExprReader.read(entry.path("star_expr")),
-                                entry.path("alias").asText())));
+                        entry -> new Item(pivotValue(entry), entry.path("alias").asText())));
+    }
+
+    /** The parser has already made strings of bare words. */
+    private static Expr pivotValue(JsonNode entry) {
+        if (entry.has("star_expr")) {
+            return ExprReader.read(entry.path("star_expr"));
+        }
+        List<Expr> words = list(
+                entry.path("values"), word -> Expr.Literal.of(word.path("value").asText()));
+        return words.size() == 1 ? words.getFirst() : Expr.Call.of("row", words.toArray(Expr[]::new));
     }
 
     private static String sample(JsonNode node) {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.tree;
 
+import io.tidewater.core.schema.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -66,6 +67,11 @@ public sealed interface Relation {
     record Table(List<String> path, Alias alias) implements Relation {
         public static Table of(String name, String alias) {
             return new Table(List.of(name), Alias.of(alias));
+        }
+
+        /** Whether it is a name that other systems give to the one schema in which all tables live. */
+        public static boolean isSchema(String name) {
+            return List.of("public", "main", "default").contains(Identifiers.fold(name));
         }
 
         public String name() {

@@ -66,8 +66,9 @@ final class Database {
                 Map.entry("allow_community_extensions", "false"),
                 // Cached files are sparse and fill in later, so DuckDB must not remember what it read from them.
                 Map.entry("enable_external_file_cache", "false"),
-                // It scans a window's input twice, which a stream cannot give.
-                Map.entry("disabled_optimizers", "window_self_join"),
+                // The first scans a window's input twice, which a stream cannot give. The second fails on a filter of
+                // file_row_number, by which a part of a file is read.
+                Map.entry("disabled_optimizers", "window_self_join,late_materialization"),
                 // Otherwise one query that trips an assertion would fail all later ones.
                 Map.entry("disable_database_invalidation", "true"));
     }

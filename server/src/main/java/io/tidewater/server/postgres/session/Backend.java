@@ -8,7 +8,6 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.server.postgres.statement.Lexeme;
@@ -73,7 +72,7 @@ final class Backend {
             return known.description;
         }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
-        String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat);
+        String text = isRead ? dialect.query(flat) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(
                 sql, () -> services.workers().await(() -> services.sql().describe(text, access))));
         known.description = dialect.wasTimeless() ? found : null;
@@ -163,7 +162,7 @@ final class Backend {
             return new Unrolled(known.text, declaredOids, parameters, Set.of());
         }
         Unrolled flat = Unrolled.of(sql, declaredOids, parameters);
-        String text = dialect.query(flat.sql(), flat.declaredOids());
+        String text = dialect.query(flat);
         known.text = dialect.wasTimeless() ? text : null;
         return new Unrolled(text, flat.declaredOids(), flat.values(), flat.compared());
     }
@@ -188,6 +187,7 @@ final class Backend {
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }
+        noteCut(insertion.cut());
         return "INSERT 0 " + insertion.rows().rowCount();
     }
 
@@ -231,9 +231,12 @@ final class Backend {
 
     private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
         QueryResult result = services.execute(request, access, cancel);
-        QueryPage.Head head = result.head();
-        lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
+        noteCut(result.head().cut());
         return result;
+    }
+
+    private void noteCut(Token cut) {
+        lastCut = cut.cuts().isEmpty() ? lastCut : cut;
     }
 
     private Token cutFor(Block block, Set<String> names, Deadline deadline) {

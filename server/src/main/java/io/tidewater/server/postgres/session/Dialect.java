@@ -7,18 +7,24 @@ import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.spi.cluster.Cluster;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
     private static final Pattern HEX_BYTES = Pattern.compile("\\\\x\\p{XDigit}*+");
     private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d\\d?)?");
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|float");
     private static final int CAST_LEXEMES = 3;
+    /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
+    private static final int MAX_DEPTH = 200;
 
     private final Session session;
     private final Cluster cluster;
@@ -30,11 +36,11 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     /** Casts the parameters whose types the client has given, and supplies PostgreSQL's catalog. */
-    String query(String sql, List<Integer> declaredOids) {
+    String query(Unrolled statement) {
+        String sql = statement.sql();
         consulted = false;
-        boolean mayChange = !declaredOids.isEmpty() || sql.contains("::");
         return CatalogRewriter.rewrite(
-                mayChange ? respell(sql, Lexer.all(sql), declaredOids, new BitSet()) : sql, this);
+                MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet()) : sql, this);
     }
 
     /** Whether the last {@link #query} depended on its arguments alone. */
@@ -45,11 +51,11 @@ final class Dialect implements CatalogRewriter.Context {
     /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
     String change(Unrolled statement) {
         String sql = statement.sql();
-        if (statement.declaredOids().isEmpty() && !sql.contains("::")) {
+        if (!MAY_CHANGE.matcher(sql).find()) {
             return sql;
         }
         List<Lexeme> lexemes = Lexer.all(sql);
-        return respell(sql, lexemes, statement.declaredOids(), storedAsTheyAre(lexemes, statement));
+        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
     }
 
     @Override
@@ -112,21 +118,96 @@ final class Dialect implements CatalogRewriter.Context {
                 && !text.endsWith("+00");
     }
 
-    private static String respell(String sql, List<Lexeme> lexemes, List<Integer> declaredOids, BitSet uncast) {
+    private static String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
+        String sql = statement.sql();
         StringBuilder result = new StringBuilder();
         int copied = 0;
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
-            Optional<String> replacement = lexeme.kind() == Lexeme.Kind.PARAMETER
-                    ? typed(lexeme, uncast.get(index) ? List.of() : declaredOids)
-                    : literal(lexemes.subList(index, lexemes.size()));
+            int last = index;
+            Optional<String> replacement;
+            if (keepsItsScale(lexemes, index, statement)) {
+                replacement = Optional.of(lexeme.value());
+                last += CAST_LEXEMES - 1;
+            } else if (lexeme.kind() == Lexeme.Kind.PARAMETER) {
+                replacement = typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
+            } else if (isFloat(lexemes, index)) {
+                replacement = Optional.of("DOUBLE");
+            } else {
+                replacement = literal(lexemes.subList(index, lexemes.size()));
+                last += CAST_LEXEMES - 1;
+            }
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());
-                copied = lexemes.get(lexeme.kind() == Lexeme.Kind.STRING ? index + CAST_LEXEMES - 1 : index)
-                        .end();
+                copied = lexemes.get(last).end();
+                index = last;
             }
         }
         return result.append(sql, copied, sql.length()).toString();
+    }
+
+    /** A parameter that is cast to a bare {@code numeric} is one, unless the client has given it a type. */
+    static List<Integer> withNumericCasts(String sql, List<Integer> declaredOids) {
+        if (!sql.contains("::") || !sql.contains("$")) {
+            return declaredOids;
+        }
+        List<Integer> oids = new ArrayList<>(declaredOids);
+        List<Lexeme> lexemes = Lexer.all(sql);
+        for (int at = 0; at < lexemes.size(); at++) {
+            if (isCastToNumeric(lexemes, at)) {
+                int index = lexemes.get(at).parameterNumber() - 1;
+                oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), Parameters.UNSPECIFIED));
+                oids.set(
+                        index,
+                        oids.get(index) == Parameters.UNSPECIFIED ? PostgresType.NUMERIC.oid() : oids.get(index));
+            }
+        }
+        return oids;
+    }
+
+    /** DuckDB's bare {@code numeric} has three places. Only a description needs the cast, since a value is a decimal already. */
+    private static boolean keepsItsScale(List<Lexeme> lexemes, int at, Unrolled statement) {
+        if (statement.values().isEmpty() || !isCastToNumeric(lexemes, at)) {
+            return false;
+        }
+        int index = lexemes.get(at).parameterNumber() - 1;
+        return index < statement.declaredOids().size()
+                && statement.declaredOids().get(index) == PostgresType.NUMERIC.oid();
+    }
+
+    private static boolean isCastToNumeric(List<Lexeme> lexemes, int at) {
+        return lexemes.get(at).kind() == Lexeme.Kind.PARAMETER
+                && lexemes.get(at).parameterNumber() > 0
+                && is(lexemes, at + 1, "::")
+                && is(lexemes, at + 2, "numeric", "decimal")
+                && !is(lexemes, at + 3, "(", "[");
+    }
+
+    /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. It is a type in a cast, and after a new column's name. */
+    private static boolean isFloat(List<Lexeme> lexemes, int at) {
+        if (!is(lexemes, at, "float") || is(lexemes, at + 1, "(")) {
+            return false;
+        }
+        if (is(lexemes, 0, "create", "alter") && is(lexemes, 1, "table")) {
+            boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
+            boolean isAdded = is(lexemes, at - 2, "add") && !is(lexemes, at - 1, "column");
+            return lexemes.get(at - 1).isName() && (followsName || isAdded) && !is(lexemes, at - 1, "to");
+        }
+        return is(lexemes, at - 1, "::")
+                || (is(lexemes, at - 1, "as") && is(lexemes, at + 1, ")", "[") && isInCast(lexemes, at));
+    }
+
+    private static boolean isInCast(List<Lexeme> lexemes, int at) {
+        int open = at;
+        for (int depth = 1; depth > 0 && depth < MAX_DEPTH && open > 0; ) {
+            open--;
+            depth += is(lexemes, open, ")") ? 1 : is(lexemes, open, "(") ? -1 : 0;
+        }
+        return is(lexemes, open - 1, "cast", "try_cast");
+    }
+
+    private static boolean is(List<Lexeme> lexemes, int index, String... texts) {
+        return index >= 0 && index < lexemes.size() && Stream.of(texts).anyMatch(lexemes.get(index)::is);
     }
 
     private static Optional<String> typed(Lexeme parameter, List<Integer> declaredOids) {
@@ -156,7 +237,13 @@ final class Dialect implements CatalogRewriter.Context {
                 && rest.get(CAST_LEXEMES).is("[")) {
             return Optional.of(Parameters.elementsOf(text).stream()
                     .map(element -> element == null ? "NULL" : Lexer.quote(element.toString()))
-                    .collect(Collectors.joining(", ", "[", "]::" + rest.get(2).value())));
+                    .collect(Collectors.joining(
+                            ", ",
+                            "[",
+                            "]::"
+                                    + (rest.get(2).is("float")
+                                            ? "DOUBLE"
+                                            : rest.get(2).value()))));
         }
         if (rest.get(2).is("bytea") && HEX_BYTES.matcher(text).matches()) {
             return Optional.of("from_hex('%s')".formatted(text.substring(2)));

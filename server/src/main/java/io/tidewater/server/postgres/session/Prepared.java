@@ -22,9 +22,13 @@ public final class Prepared {
 
     public Prepared(Statement statement, List<Integer> declaredOids) {
         this.statement = statement;
-        this.declaredOids = statement instanceof Statement.Read(Statement.Sql sql)
-                ? Unrolled.withArrayCasts(sql.text(), declaredOids)
-                : declaredOids;
+        this.declaredOids = switch (statement) {
+            case Statement.Read(Statement.Sql sql) ->
+                Dialect.withNumericCasts(sql.text(), Unrolled.withArrayCasts(sql.text(), declaredOids));
+            case Statement.Change change ->
+                Dialect.withNumericCasts(change.sql().text(), declaredOids);
+            default -> declaredOids;
+        };
     }
 
     /** A decimal parameter brings its own scale, which a column may inherit. */

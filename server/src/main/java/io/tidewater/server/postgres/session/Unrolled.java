@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,11 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
                 continue;
             }
             List<?> array = index < values.size() && values.get(index) instanceof List<?> list ? list : null;
-            Membership membership = membership(lexemes, at, array != null);
+            // DuckDB's "IN list" passes over NULLs, as SQL's "IN (...)" does not, so such an array stays a list.
+            boolean staysList = array != null
+                    && is(lexemes, at - 1, "in")
+                    && (is(lexemes, at + 1, "[") || array.stream().anyMatch(Objects::isNull));
+            Membership membership = staysList ? null : membership(lexemes, at, array != null);
             String cast = membership == null ? "" : membership.cast();
             StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
@@ -77,7 +82,10 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
                 boolean isNull = array == null && !values.isEmpty();
                 String list = "[" + elements + (empty ? "][1:0]" : "]");
                 result.append(sql, copied, lexeme.start())
-                        .append(isNull ? " CASE WHEN false THEN " + list + " END " : " (" + list + ")");
+                        .append(
+                                isNull
+                                        ? " CASE WHEN false THEN " + list + " END "
+                                        : staysList ? " " + list : " (" + list + ")");
                 copied = lexeme.end();
             }
         }

@@ -137,8 +137,11 @@ final class Variables {
         return new Variables(initial, values, this);
     }
 
+    /** As in PostgreSQL, the modes of the block stay. */
     Variables reset() {
-        return new Variables(initial, Map.of(), this);
+        Map<String, String> modes = new HashMap<>(changed);
+        modes.keySet().retainAll(List.of(READ_ONLY, ISOLATION));
+        return new Variables(initial, modes, this);
     }
 
     /** Whether at most Tidewater's own settings differ, of which drivers are never told. */

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.statement;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.server.postgres.statement.Lexeme.Kind;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ public final class Lexer {
 
     private void skipBlanks() {
         while (next < sql.length()) {
-            if (sql.charAt(next) <= ' ') {
+            if (Identifiers.isSpace(sql.charAt(next))) {
                 next++;
             } else if (sql.startsWith("--", next)) {
                 while (next < sql.length() && sql.charAt(next) != '\n' && sql.charAt(next) != '\r') {
@@ -153,6 +154,6 @@ public final class Lexer {
     }
 
     private static boolean isWordPart(char c) {
-        return c == '_' || c > 127 || Character.isLetterOrDigit(c);
+        return c > 127 ? !Identifiers.isSpace(c) : c == '_' || Character.isLetterOrDigit(c);
     }
 }
