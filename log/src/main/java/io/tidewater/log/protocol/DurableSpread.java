@@ -41,8 +41,9 @@ final class DurableSpread {
         if (wal.synced() >= notedWalEnd) {
             syncedHere = noted;
         }
-        if (replica.durableNumber() > noted) {
-            noted = replica.durableNumber();
+        long written = replica.noteDurable();
+        if (written > noted) {
+            noted = written;
             notedWalEnd = wal.end();
             return voteHere();
         }

@@ -106,6 +106,11 @@ final class Feed {
 
     void onNoted(long number) {
         noted = number;
+        if (number < durableSent) {
+            // Its disk may have had no room for the note.
+            durableSent = number;
+            link.park(this);
+        }
     }
 
     void probeAgainLater() {

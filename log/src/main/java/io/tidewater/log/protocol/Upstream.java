@@ -166,7 +166,7 @@ final class Upstream {
             }
             case Item.Durable(LogMark mark) -> {
                 replica.learnDurable(mark);
-                answers.add(new Item(item.partition(), item.epoch(), new Item.Noted(replica.durableNumber())));
+                answers.add(new Item(item.partition(), item.epoch(), new Item.Noted(replica.noteDurable())));
             }
             default -> throw new IllegalStateException("A push cannot carry " + item);
         }

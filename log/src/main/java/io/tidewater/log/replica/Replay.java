@@ -142,7 +142,7 @@ public final class Replay {
             Replica replica = new Replica(id, wal, backlog);
             replica.reset(index, durable.recordNumber(), ledger, shelves);
             replica.noteSnapshot(snapshotLocation, durable.recordNumber(), snapshotBytes);
-            replica.raiseDurable(notedDurable);
+            replica.restoreDurable(notedDurable);
             replicas.add(replica);
         }
     }

@@ -44,6 +44,12 @@ public final class Replica {
     private long heardCommitted;
     private long uncommittedBytes;
 
+    /** How much of {@link #durable} the shared log says, and so a restart would know. */
+    private long noted;
+
+    /** The records that an unfinished {@link #relocate} has copied. A new record, snapshot or durable mark ends it. */
+    private @Nullable RecordIndex moved;
+
     /** A restart starts from the snapshot in this segment, and needs the records after {@link #snapshotDurable}. */
     private int snapshotSegment;
 
@@ -264,26 +270,40 @@ public final class Replica {
 
     /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
     public void learnDurable(LogMark mark) {
-        if (raiseDurable(mark) && wal.makeRoom(DurableNote.BYTES)) {
-            wal.append(EntryType.DURABLE_NOTE, new DurableNote(id, index.mark(durable)).encode(), Wal.NO_BYTES);
-        }
+        raiseDurable(mark);
+        noteDurable();
     }
 
-    boolean raiseDurable(LogMark mark) {
+    /** Writes down how far the log is durable, unless the disk is full. Returns the last record that is written down so. */
+    public long noteDurable() {
+        if (noted < durable && wal.makeRoom(DurableNote.BYTES)) {
+            wal.append(EntryType.DURABLE_NOTE, new DurableNote(id, index.mark(durable)).encode(), Wal.NO_BYTES);
+            noted = durable;
+        }
+        return noted;
+    }
+
+    /** For a replay, which has found this note. */
+    void restoreDurable(LogMark mark) {
+        raiseDurable(mark);
+        noted = durable;
+    }
+
+    private void raiseDurable(LogMark mark) {
         LogMark last = last();
         boolean behindInSameEpoch = last.recordNumber() < mark.recordNumber()
                 && Position.epoch(last.position()) == Position.epoch(mark.position());
         long through = behindInSameEpoch ? last.recordNumber() : mark.recordNumber();
         if (!hasLog || through <= durable || !(behindInSameEpoch || contains(mark))) {
-            return false;
+            return;
         }
         commit(through);
         share.drain(index.sizeBytes(durable, through), through - durable);
         synchronized (this) {
             durable = through;
         }
+        moved = null;
         publish();
-        return true;
     }
 
     boolean isLed() {
@@ -348,23 +368,33 @@ public final class Replica {
         return write(snapshot(Snapshot.KEEPS_RECORDS));
     }
 
-    /** Copies the records that are not durable to the end of the shared log, and lets go of the others. */
-    boolean relocate() {
-        RecordIndex moved = new RecordIndex(wal, index.mark(durable));
-        for (long number = durable + 1; number <= lastNumber(); number++) {
-            LogRecord record = read(number);
-            if (!wal.makeRoom(record.sizeBytes())) {
+    /** Whether it has taken no record in the newest two segments. */
+    boolean isQuiet() {
+        return liesThrough(lastNumber(), Wal.segmentOf(wal.end()) - 2);
+    }
+
+    /**
+     * Copies the records that are not durable to the end of the shared log, and lets go of the others. False if more than
+     * about so many bytes were left, or the disk is full; the next call goes on from there.
+     */
+    boolean relocate(long maxBytes) {
+        RecordIndex copies = moved != null ? moved : new RecordIndex(wal, index.mark(durable));
+        moved = copies;
+        for (long leftBytes = maxBytes; copies.lastNumber() < lastNumber(); ) {
+            LogRecord record = read(copies.lastNumber() + 1);
+            if (leftBytes <= 0 || !wal.makeRoom(record.sizeBytes())) {
                 return false;
             }
             long location = wal.append(EntryType.MOVED_RECORD, record.bytes(), Wal.NO_BYTES);
-            moved.add(record.position(), location, record.sizeBytes());
+            copies.add(record.position(), location, record.sizeBytes());
+            leftBytes -= record.sizeBytes();
         }
         if (!write(snapshot((int) (lastNumber() - durable)))) {
             return false;
         }
         wal.flush();
         synchronized (this) {
-            index = moved;
+            index = copies;
         }
         return true;
     }
@@ -386,6 +416,8 @@ public final class Replica {
         shelves = stored;
         hasLog = true;
         heardCommitted = 0;
+        noted = durableNumber;
+        moved = null;
         uncommittedBytes = records.sizeBytes(committed, lastNumber());
         share.set(records.sizeBytes(durable, lastNumber()), lastNumber() - durable);
         publish();
@@ -438,6 +470,7 @@ public final class Replica {
             return false;
         }
         long location = wal.append(EntryType.SNAPSHOT, bytes, Wal.NO_BYTES);
+        moved = null;
         noteSnapshot(location, snapshot.durable().recordNumber(), bytes.byteSize());
         return true;
     }
@@ -446,6 +479,7 @@ public final class Replica {
         synchronized (this) {
             index.add(position, location, sizeBytes);
         }
+        moved = null;
         uncommittedBytes += sizeBytes;
         share.add(sizeBytes);
         if (share.isHeapFull()) {

@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
  * a restart would rebuild from such a segment writes a snapshot, and shelves and stragglers' records are moved.
  */
 public final class Trimmer {
-    /** A replica is moved in one go, so this bounds how long the log's thread is held up. */
+    /**
+     * A replica is moved in one go, so this bounds how long the log's thread is held up. A larger one is moved in steps,
+     * and only while it is quiet, since each record that it takes would start the move again.
+     */
     private static final long MAX_MOVED_BYTES = 256L << 20;
 
     /** Writing more than this in one step would show in acknowledgments. */
     private static final long STEP_BYTES = 512L << 10;
+
+    /** About 100 MB a second. */
+    private static final long MOVE_STEP_BYTES = 2L << 20;
 
     /** Minutes of a node's log in a large cluster. A busy node's whole need would be several times its log, and the pages cached for it. */
     private static final int MAX_WANTED_ALLOWANCES = 3;
@@ -27,6 +33,7 @@ public final class Trimmer {
     private final long budgetBytes;
     private final long windowBytes;
     private final long segmentBytes;
+    private final long maxMovedBytes;
 
     /** By table, the positions beyond which views and indexes would like rows to be kept. */
     private final Map<Long, long[]> wanted = new HashMap<>();
@@ -40,6 +47,11 @@ public final class Trimmer {
     private boolean foundWantedRows;
 
     public Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
+        this(wal, backlog, budgetBytes, windowBytes, segmentBytes, MAX_MOVED_BYTES);
+    }
+
+    Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes, long maxMovedBytes) {
+        this.maxMovedBytes = maxMovedBytes;
         this.budgetBytes = budgetBytes;
         this.wal = wal;
         this.backlog = backlog;
@@ -113,7 +125,7 @@ public final class Trimmer {
             if (replica.holdsUp(segment)) {
                 stragglers.add(replica);
                 movedBytes += replica.backlogBytes();
-                if (replica.backlogBytes() > MAX_MOVED_BYTES
+                if ((replica.backlogBytes() > maxMovedBytes && !replica.isQuiet())
                         || unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
                     return false;
                 }
@@ -121,7 +133,8 @@ public final class Trimmer {
         }
         long stopAtBytes = wal.sizeBytes() + STEP_BYTES;
         for (Replica straggler : stragglers) {
-            if (wal.sizeBytes() > stopAtBytes || !wal.hasSlack() || !straggler.relocate()) {
+            long stepBytes = straggler.backlogBytes() > maxMovedBytes ? Math.min(MOVE_STEP_BYTES, maxMovedBytes) : Long.MAX_VALUE;
+            if (wal.sizeBytes() > stopAtBytes || !wal.hasSlack() || !straggler.relocate(stepBytes)) {
                 return false;
             }
         }

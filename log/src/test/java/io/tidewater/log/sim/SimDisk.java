@@ -30,7 +30,7 @@ public final class SimDisk implements Disk {
     private long choresDoneMillis;
     private boolean failing;
 
-    SimDisk(Scheduler scheduler) {
+    public SimDisk(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
