@@ -4,8 +4,8 @@
 
 **Cause.** Of the conflicts only a gap needed the leader's lease. The others are true for good, but they all carry `next_sequence`, which the manual tells callers to go on from.
 
-**Fix.** Every conflict needs the lease. A leader without one says `UNAVAILABLE`, and the write goes to its successor.
+**Fix.** Every conflict needs the lease, and so does the status of a durable batch, which carries it too. A leader without one says `UNAVAILABLE`, and the write goes to its successor.
 
-**Cost.** None beyond that retry. A `written` status of a durable batch is still given without the lease, so its `next_sequence` may be low; a write under that is refused, never lost.
+**Cost.** None beyond that retry.
 
 **Test.** `HoldersTest.aDeposedLeaderNamesNoNextSequence`.

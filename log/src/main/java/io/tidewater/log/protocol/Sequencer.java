@@ -235,14 +235,18 @@ final class Sequencer {
             Level level = position <= replica.durablePosition() ? Level.DURABLE : Level.REPLICATED;
             WriteStatus written = statusOf(request, producer, level, token(leadership, position));
             long record = writer.lastRecord;
-            Runnable answer = () -> hold(leadership, record, call, written, null, false);
+            Runnable answer = () -> {
+                if (hasLease(leadership)) {
+                    hold(leadership, record, call, written, null, false);
+                } else {
+                    // A later leader may have called it durable, or moved the next sequence on.
+                    call.refuse(admission.noQuorum());
+                }
+            };
             if (level == Level.DURABLE) {
                 awaitDurable(leadership, replica.numberHolding(position), call.before(answer));
-            } else if (hasLease(leadership)) {
-                answer.run();
             } else {
-                // A later leader may have called it durable.
-                call.refuse(admission.noQuorum());
+                answer.run();
             }
         };
         long covering = producer.positionCovering(request.sequence());

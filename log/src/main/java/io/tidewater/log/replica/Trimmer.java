@@ -133,7 +133,9 @@ public final class Trimmer {
         }
         long stopAtBytes = wal.sizeBytes() + STEP_BYTES;
         for (Replica straggler : stragglers) {
-            long stepBytes = straggler.backlogBytes() > maxMovedBytes ? Math.min(MOVE_STEP_BYTES, maxMovedBytes) : Long.MAX_VALUE;
+            long stepBytes = straggler.backlogBytes() > maxMovedBytes
+                    ? Math.min(MOVE_STEP_BYTES, maxMovedBytes)
+                    : Long.MAX_VALUE;
             if (wal.sizeBytes() > stopAtBytes || !wal.hasSlack() || !straggler.relocate(stepBytes)) {
                 return false;
             }

@@ -56,17 +56,23 @@ class HoldersTest {
     @Test
     void aDeposedLeaderNamesNoNextSequence() {
         Scene scene = new Scene(1);
-        status(scene, 0, 0);
+        Write first = scene.world.promises.newWrite(0, ID, 0, 1);
+        write(scene, first, 0, 0);
+        scene.until(() -> scene.lake.durable(TABLE).getFirst().to().position() == first.position);
+        scene.scheduler.runFor(1_000);
+        status(scene, 1, 0);
         scene.world.isolate(scene.node(0));
         scene.controller.unreachable.add("n0");
         scene.scheduler.runFor(2_000);
-        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 1, 0);
+        write(scene, scene.world.promises.newWrite(0, ID, 1, 1), 1, 0);
 
-        Write late = scene.world.promises.newWrite(0, ID, 0, 1);
+        Write late = scene.world.promises.newWrite(0, ID, 1, 1);
         Reply<WriteAck> reply =
                 scene.ask(listener -> scene.requests.write(scene.node(0), late, 0, Level.REPLICATED, listener));
 
         assertThat(reply.is(ErrorCode.UNAVAILABLE)).isTrue();
+        Reply<WriteStatus> status = scene.ask(listener -> scene.requests.status(scene.node(0), first, 0, listener));
+        assertThat(status.is(ErrorCode.UNAVAILABLE)).isTrue();
     }
 
     private static Reply<WriteStatus> status(Scene scene, long sequence, int generation) {
