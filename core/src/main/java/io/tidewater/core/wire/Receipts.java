@@ -1,0 +1,39 @@
+package io.tidewater.core.wire;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shows a caller that its bytes still arrive, by repeating the welcome. On a slow link its own question for a sign of life
+ * waits behind all that it has sent, partly in buffers that it cannot see.
+ */
+final class Receipts extends ChannelDuplexHandler {
+    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private boolean welcomed;
+    private boolean owed;
+    private long owedSinceNanos;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object frame, ChannelPromise promise) {
+        welcomed = true;
+        owed = false;
+        context.write(frame, promise);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        long nowNanos = System.nanoTime();
+        if (!owed) {
+            owed = welcomed;
+            owedSinceNanos = nowNanos;
+        } else if (nowNanos - owedSinceNanos >= GAP_NANOS) {
+            owedSinceNanos = nowNanos;
+            context.writeAndFlush(
+                    Frames.encode(context.alloc(), Frames.ANSWER, 0, 0, Hello.METHOD.response(), Empty.VALUE));
+        }
+        context.fireChannelRead(bytes);
+    }
+}
