@@ -1,8 +1,10 @@
 """Writes that are retried without ever doubling a row."""
 
 import json
+import re
 import secrets
 from dataclasses import dataclass
+from itertools import pairwise
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
@@ -32,7 +34,44 @@ class _Batch:
     sequence: int
     body: bytes
     content_type: str
+    rows: int
+    #: Set if more of its write is to follow.
+    split: "_Split | None" = None
     may_be_written: bool = False
+
+
+@dataclass(frozen=True)
+class _Split:
+    """How far a split write has come. Each part but the last carries this as its bookmark."""
+
+    #: That of the latest part.
+    sequence: int
+    #: How many writes came before this one.
+    writes: int
+    #: The rows of the write at which its latest parts begin and end.
+    bounds: tuple[int, ...]
+
+    @staticmethod
+    def parse(bookmark: str) -> "_Split | None":
+        if not re.fullmatch(r"split(-\d+){4,}", bookmark):
+            return None
+        sequence, writes, *bounds = map(int, bookmark.split("-")[1:])
+        return _Split(sequence, writes, tuple(bounds))
+
+    def __str__(self) -> str:
+        return "-".join(map(str, ("split", self.sequence, self.writes, *self.bounds)))
+
+
+@dataclass
+class _Write:
+    """A call of `write` that has not ended for good."""
+
+    level: Level
+    #: What is still to be written, last rows first.
+    parts: list[Sliceable]
+    rows_written: int = 0
+    #: The batch of the next part, while it is on its way or its outcome is unknown.
+    uncertain: _Batch | None = None
 
 
 def _types_of(table: Any) -> dict[str, str]:
@@ -42,8 +81,8 @@ def _types_of(table: Any) -> dict[str, str]:
 class Producer:
     """Numbers one producer's batches. Use it from one thread, and only one for each ID at a time.
 
-    Opening it fences any earlier process with the same ID. `next_sequence` then says how many batches that ID has
-    written, which is where a restarted job goes on.
+    Opening it fences any earlier process with the same ID. `next_sequence` then says how many writes that ID has
+    finished, which is where a restarted job goes on.
     """
 
     def __init__(self, transport: Transport, path: str, producer_id: str, timeout: float) -> None:
@@ -56,7 +95,7 @@ class Producer:
         self._types = _types_of(table)
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
-        self._uncertain: _Batch | None = None
+        self._write: _Write | None = None
         #: By this the producer knows its own fences, however often a call was repeated.
         self._holder = 1 + secrets.randbelow(2**31 - 1)
         self._generation = 0
@@ -67,45 +106,57 @@ class Producer:
             self._adopt(status)
             if status["held"]:
                 break
-        self.next_sequence: int = status["next_sequence"]
+        split = _Split.parse(status.get("bookmark", ""))
+        #: The batches that did not end a write. With `next_sequence` they add up to the next batch's sequence.
+        self._extra_batches = split.sequence + 1 - split.writes if split else 0
+        self.next_sequence: int = status["next_sequence"] - self._extra_batches
+        #: The write of which only a beginning is there.
+        self._unfinished = split if split and split.writes == self.next_sequence else None
+        #: The same, if an earlier process left it and no error has told this one's caller where to go on.
+        self._inherited = self._unfinished
 
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
 
         Rows that are too many for one batch are split into several, in order, and the last one's Ack covers them all.
-        If this raises an error whose outcome is "unknown", call `settle` before anything else.
+        They count as one write. If this raises an error whose outcome is "unknown", or is interrupted, call `settle`
+        before anything else.
         """
-        parts = [to_sequence(rows)]
-        rows_written = 0
-        while True:
-            part = parts.pop()
-            try:
-                ack = self._write_batch(part, level)
-            except TidewaterError as error:
-                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(part) > 1:
-                    parts += [part[len(part) // 2 :], part[: len(part) // 2]]
-                    continue
-                error.rows_written = rows_written + (len(part) if error.outcome == "written" else 0)
-                if (error.outcome == "not_written" and rows_written) or (error.outcome == "written" and parts):
-                    error.outcome = "partly_written"
-                raise
-            rows_written += len(part)
-            if not parts:
-                return ack
+        if self._write:
+            raise RuntimeError("The last write's outcome is unknown; call settle() first")
+        whole = to_sequence(rows)
+        skipped = 0
+        if self._inherited:
+            self._unfinished = self._inherited if self._begins_with(whole, self._inherited) else None
+            skipped = self._unfinished.bounds[-1] if self._unfinished else 0
+        return self._finish(_Write(level, [whole[skipped:]], skipped))
 
     def settle(self) -> Ack | None:
-        """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if it is not there."""
-        batch = self._uncertain
-        if batch is None:
+        """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if no row is there.
+
+        If only some parts of a split write are there, it writes the rest, and may then fail as `write` does.
+        """
+        write = self._write
+        if write is None:
             return None
-        self.flush()
-        status = self._status(batch.sequence)
-        self._uncertain = None
-        if status["state"] == "written":
-            self._note_written(batch, None)
-            return Ack(status["level"], status["token"], batch.sequence)
-        if status["held"]:
-            self._adopt(status)
+        if batch := write.uncertain:
+            try:
+                self.flush()
+                status = self._status(batch.sequence)
+            except TidewaterError as error:
+                error.outcome, error.rows_written = "unknown", write.rows_written
+                raise
+            if status["state"] == "written":
+                self._note_written(write, batch, None)
+                if not write.parts:
+                    self._write = None
+                    return Ack(status["level"], status["token"], batch.sequence)
+            elif status["held"]:
+                self._adopt(status)
+            write.uncertain = None
+        if write.rows_written:
+            return self._finish(write)
+        self._write = None
         return None
 
     def flush(self) -> None:
@@ -131,36 +182,86 @@ class Producer:
     ) -> None:
         self.flush()
 
-    def _write_batch(self, rows: Sliceable, level: Level) -> Ack:
-        if self._uncertain:
-            raise RuntimeError("The last write's outcome is unknown; call settle() first")
+    def _begins_with(self, rows: Sliceable, split: _Split) -> bool:
+        """Sends the parts again under their used sequences, where the cluster only compares them."""
+        if len(rows) <= split.bounds[-1]:
+            return False
+        try:
+            for back, (start, end) in enumerate(reversed(list(pairwise(split.bounds)))):
+                self._send(self._encode(split.sequence - back, rows[start:end]), "replicated")
+        except TidewaterError as error:
+            if error.code in ("SEQUENCE_REUSED", "INVALID_ROW", "TOO_LARGE"):
+                return False
+            error.outcome = "not_written"
+            raise
+        return True
+
+    def _finish(self, write: _Write) -> Ack:
+        self._write = write
+        while True:
+            try:
+                ack = self._write_part(write)
+            except TidewaterError as error:
+                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(part := write.parts[-1]) > 1:
+                    write.parts[-1:] = [part[len(part) // 2 :], part[: len(part) // 2]]
+                    continue
+                error.rows_written = write.rows_written
+                if not write.uncertain:
+                    self._write = None
+                    if write.parts and write.rows_written:
+                        error.outcome, self._inherited = "partly_written", None
+                    elif write.parts:
+                        error.outcome = "not_written"
+                raise
+            except BaseException:
+                if not write.uncertain and not write.rows_written:
+                    self._write = None
+                raise
+            if not write.parts:
+                self._write = None
+                return ack
+
+    def _write_part(self, write: _Write) -> Ack:
         if len(self._held) >= _REMEMBERED_BATCHES - 1:
             self.flush()
-        batch = _Batch(self.next_sequence, *encode_rows(rows, self._type_of))
-        if len(batch.body) > _MAX_BODY_BYTES:
-            raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
+        batch = self._encode(self.next_sequence + self._extra_batches, write.parts[-1])
+        if len(write.parts) > 1:
+            bounds = self._unfinished.bounds[-_REMEMBERED_BATCHES:] if self._unfinished else (0,)
+            batch.split = _Split(batch.sequence, self.next_sequence, (*bounds, bounds[-1] + batch.rows))
+        write.uncertain = batch
         try:
-            ack = self._send_after_held(batch, level)
+            ack = self._send_after_held(batch, write.level)
         except BaseException as error:
             if isinstance(error, TidewaterError) and error.outcome == "written" and error.level != "accepted":
-                self._note_written(batch, None)
-            elif batch.may_be_written:
-                self._uncertain = batch
+                self._note_written(write, batch, None)
+            else:
+                write.uncertain = batch if batch.may_be_written else None
                 if isinstance(error, TidewaterError):
-                    error.outcome = "unknown"
-            elif isinstance(error, TidewaterError):
-                error.outcome = "not_written"
+                    error.outcome = "unknown" if batch.may_be_written else "not_written"
             raise
-        self._note_written(batch, ack.token if ack.level == "accepted" else None)
+        self._note_written(write, batch, ack.token if ack.level == "accepted" else None)
         return ack
+
+    def _encode(self, sequence: int, rows: Sliceable) -> _Batch:
+        batch = _Batch(sequence, *encode_rows(rows, self._type_of), len(rows))
+        if len(batch.body) > _MAX_BODY_BYTES:
+            raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
+        return batch
 
     def _type_of(self, column: str) -> str | None:
         if column.lower() not in self._types:
             self._types = _types_of(self._transport.call(self._path, self._timeout))
         return self._types.get(column.lower())
 
-    def _note_written(self, batch: _Batch, accepted_token: str | None) -> None:
-        self.next_sequence = batch.sequence + 1
+    def _note_written(self, write: _Write, batch: _Batch, accepted_token: str | None) -> None:
+        write.uncertain = None
+        write.parts.pop()
+        write.rows_written += batch.rows
+        self._unfinished, self._inherited = batch.split, None
+        if batch.split:
+            self._extra_batches += 1
+        else:
+            self.next_sequence += 1
         if accepted_token:
             self._held.append((batch, accepted_token))
         else:
@@ -200,6 +301,8 @@ class Producer:
             "level": level,
             "table_id": self._table_id,
         }
+        if batch.split:
+            query["bookmark"] = str(batch.split)
 
         def attempt(seconds_left: float) -> Ack:
             before, batch.may_be_written = batch.may_be_written, True

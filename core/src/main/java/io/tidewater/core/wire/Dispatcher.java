@@ -79,7 +79,12 @@ public final class Dispatcher<C> {
     /** Sets up an accepted connection. If it is a client's, it is bounded by these buffers. */
     public void attach(Channel channel, ClientBuffers buffers) {
         FrameReader decoder = new FrameReader(Frames.MAX_HELLO_BYTES);
-        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), new Receipts(), decoder, new Requests(decoder, buffers));
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(256, true),
+                        new Receipts(),
+                        decoder,
+                        new Requests(decoder, buffers));
     }
 
     private Route<?, ?, C> route(int methodId) {

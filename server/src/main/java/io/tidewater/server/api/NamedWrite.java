@@ -9,6 +9,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.schema.Schema;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -28,6 +29,7 @@ final class NamedWrite {
             long sequence,
             int generation,
             long incarnation,
+            String bookmark,
             Level level,
             Access access,
             Deadline deadline) {}
@@ -103,7 +105,8 @@ final class NamedWrite {
                 terms.incarnation(),
                 terms.level(),
                 terms.deadline().remainingMillis(),
-                batch);
+                batch,
+                terms.bookmark());
         return services.writes().write(table, request, terms.access());
     }
 
@@ -133,12 +136,12 @@ final class NamedWrite {
     }
 
     private boolean repeats(Original original, int oldestVersion) {
-        for (int version = table.schema().version(); version >= oldestVersion; version--) {
+        for (Schema schema : table.schemas().reversed()) {
             if (terms.deadline().hasPassed()) {
                 throw new TidewaterException(
                         ErrorCode.TIMEOUT, "The rows were not compared in time with those that hold their sequence");
             }
-            if (rows.repeat(original, table, version)) {
+            if (schema.version() >= oldestVersion && rows.repeat(original, table, schema.version())) {
                 return true;
             }
         }

@@ -71,16 +71,18 @@ public final class WriteEndpoints {
     }
 
     private NamedWrite parse(Exchange exchange, String tableName) {
-        Arguments arguments =
-                Arguments.ofQuery(exchange, "producer", "sequence", "level", "generation", "incarnation", "table_id");
+        Arguments arguments = Arguments.ofQuery(
+                exchange, "producer", "sequence", "level", "generation", "incarnation", "bookmark", "table_id");
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
         if (producer.isEmpty()
                 && (arguments.has("producer")
                         || arguments.has("sequence")
                         || arguments.has("generation")
-                        || arguments.has("incarnation"))) {
-            throw Arguments.invalid("A sequence, generation or incarnation needs a producer ID that is not empty");
+                        || arguments.has("incarnation")
+                        || arguments.has("bookmark"))) {
+            throw Arguments.invalid(
+                    "A sequence, generation, incarnation or bookmark needs a producer ID that is not empty");
         }
         long sequence = producer.isEmpty() ? 0 : arguments.number("sequence", Long.MAX_VALUE - 1);
         int generation = arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0;
@@ -93,7 +95,14 @@ public final class WriteEndpoints {
                 services,
                 placement,
                 new NamedWrite.Terms(
-                        producer, sequence, generation, incarnationOf(arguments), level, exchange.access(), deadline),
+                        producer,
+                        sequence,
+                        generation,
+                        incarnationOf(arguments),
+                        arguments.has("bookmark") ? arguments.text("bookmark") : "",
+                        level,
+                        exchange.access(),
+                        deadline),
                 new NamedRows(schema -> decode(exchange, schema, deadline)));
     }
 
@@ -155,6 +164,9 @@ public final class WriteEndpoints {
         body.put("next_sequence", status.nextSequence()).put("generation", status.generation());
         if (arguments.has("holder") || arguments.has("incarnation")) {
             body.put("incarnation", status.incarnation()).put("held", status.held());
+        }
+        if (status.bookmark() != null) {
+            body.put("bookmark", status.bookmark());
         }
         Json.send(exchange, 200, body);
     }

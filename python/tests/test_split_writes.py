@@ -1,0 +1,110 @@
+"""Writes that take several batches, through lost answers and restarts."""
+
+import pyarrow
+import pytest
+
+from tidewater import TidewaterError
+from tidewater.transport import Transport
+
+
+@pytest.fixture(autouse=True)
+def small_batches(client, table, monkeypatch):
+    """A write of 400 rows takes four batches."""
+    monkeypatch.setattr("tidewater.producer._MAX_BODY_BYTES", 1_400)
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+
+
+def as_arrow(ids):
+    return pyarrow.table({"id": ids})
+
+
+def as_dicts(ids):
+    return [{"id": number} for number in ids]
+
+
+def stored(client, table):
+    return client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist()
+
+
+def fail_once(monkeypatch, sequence, arrives, failure=None):
+    """The retry hint is beyond the timeout, so the write ends at once."""
+    failures = [failure or TidewaterError("UNAVAILABLE", "No answer", outcome="unknown", retry_after_ms=10**9)]
+    send = Transport.send
+
+    def carry(transport, path, seconds, body=None, content_type="application/json", query=None, **named):
+        fails = failures and query and query.get("sequence") == sequence
+        answer = None if fails and not arrives else send(transport, path, seconds, body, content_type, query, **named)
+        if fails:
+            raise failures.pop()
+        return answer
+
+    monkeypatch.setattr(Transport, "send", carry)
+
+
+@pytest.mark.parametrize("failure", [None, KeyboardInterrupt()])
+@pytest.mark.parametrize("arrives", [False, True])
+@pytest.mark.parametrize("part", [0, 1, 3])
+def test_a_settled_write_is_whole_or_absent(client, table, monkeypatch, part, arrives, failure):
+    producer = client.producer(table)
+    fail_once(monkeypatch, part, arrives, failure)
+    with pytest.raises((TidewaterError, KeyboardInterrupt)):
+        producer.write(as_arrow(range(400)))
+
+    ack = producer.settle()
+
+    begun = part > 0 or arrives
+    assert (ack is not None, producer.next_sequence) == (begun, begun)
+    assert stored(client, table) == list(range(400 if begun else 0))
+
+
+def test_settling_says_how_far_a_write_came_if_its_id_is_taken(client, table, monkeypatch):
+    producer = client.producer(table, "job")
+    fail_once(monkeypatch, 1, arrives=True)
+    with pytest.raises(TidewaterError):
+        producer.write(as_arrow(range(400)))
+    client.producer(table, "job")
+
+    with pytest.raises(TidewaterError, match="FENCED") as fenced:
+        producer.settle()
+
+    assert (fenced.value.outcome, fenced.value.rows_written) == ("partly_written", 200)
+    assert stored(client, table) == list(range(200))
+
+
+@pytest.mark.parametrize("form", [as_arrow, as_dicts])
+def test_a_job_that_dies_after_every_batch_writes_each_row_once(client, table, monkeypatch, form):
+    days = [range(10), range(10, 410), range(410, 810), range(810, 820)]
+
+    for batch in range(10):
+        fail_once(monkeypatch, batch, arrives=True)
+        producer = client.producer(table, "job")
+        with pytest.raises(TidewaterError, match="No answer"):
+            for day in days[producer.next_sequence :]:
+                producer.write(form(day))
+
+    assert client.producer(table, "job").next_sequence == len(days)
+    assert stored(client, table) == list(range(820))
+
+
+def test_other_rows_after_half_a_write_are_all_written(client, table, monkeypatch):
+    fail_once(monkeypatch, 1, arrives=True)
+    with pytest.raises(TidewaterError):
+        client.producer(table, "job").write(as_arrow(range(400)))
+    other = [-1, *range(1, 400)]
+
+    client.producer(table, "job").write(as_arrow(other))
+
+    assert stored(client, table) == [*range(200), *other]
+    assert client.producer(table, "job").next_sequence == 1
+
+
+def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypatch):
+    fail_once(monkeypatch, 1, arrives=True)
+    with pytest.raises(TidewaterError):
+        client.producer(table, "job").write(as_arrow(range(400)), "durable")
+    cluster.run("down")
+    cluster.restore()
+
+    client.producer(table, "job").write(as_arrow(range(400)))
+
+    assert stored(client, table) == list(range(400))
