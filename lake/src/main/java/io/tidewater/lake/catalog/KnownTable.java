@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,7 +27,7 @@ final class KnownTable {
     private long leastVersion;
 
     /** Replaced versions by their turn in being replaced: one or two for each doubling of age. */
-    private final Map<Long, KnownVersion> remembered = new TreeMap<>();
+    private final NavigableMap<Long, KnownVersion> remembered = new TreeMap<>();
 
     private long replacedCount;
 
@@ -62,6 +63,24 @@ final class KnownTable {
         remembered
                 .keySet()
                 .removeIf(turn -> replacedCount - turn >= Math.min(4 * Long.lowestOneBit(turn), MAX_REMEMBERED_AGE));
+    }
+
+    /** The remembered versions and the newest, by turn. */
+    synchronized NavigableMap<Long, KnownVersion> history() {
+        NavigableMap<Long, KnownVersion> all = new TreeMap<>(remembered);
+        if (newest != null) {
+            all.put(replacedCount + 1, newest);
+        }
+        return all;
+    }
+
+    /** Goes on from an earlier run's {@link #history}. */
+    synchronized void recall(NavigableMap<Long, KnownVersion> history) {
+        if (!history.isEmpty()) {
+            remembered.clear();
+            remembered.putAll(history);
+            replacedCount = history.lastKey();
+        }
     }
 
     /** Null if only the newest version covers the ranges, or none does. */

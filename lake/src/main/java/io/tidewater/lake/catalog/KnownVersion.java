@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,15 @@ public final class KnownVersion {
                 remember(ref, entries);
             }
         }
+    }
+
+    /** An old version, which takes none of the room that the table's newest has in the cache. */
+    static KnownVersion recalled(News news, @Nullable KnownVersion base, ManifestCache cache) {
+        Root baseRoot = base == null ? null : base.root;
+        Root root = news.appliedTo(baseRoot);
+        Set<String> keys = smallManifests(root).stream().map(ManifestRef::key).collect(Collectors.toSet());
+        return new KnownVersion(root, base, news.entries(baseRoot, base == null ? _ -> null : base::inMemory), cache, keys)
+                .alone();
     }
 
     public Root root() {

@@ -126,6 +126,17 @@ public final class NodeCatalog {
         return known == null ? null : new PinnedVersion(known, planners, () -> {});
     }
 
+    History history(long tableId) {
+        return History.of(incarnation.number(), table(tableId).history());
+    }
+
+    /** Remembers what an earlier run did, unless that was of another incarnation. */
+    void recall(long tableId, History history) {
+        if (history.incarnation() == incarnation.number()) {
+            table(tableId).recall(history.byTurn(cache));
+        }
+    }
+
     /** Blocks until it has a version with every commit made before this call. Only the store can prove that. */
     public PinnedVersion pinCurrent(long tableId, Deadline deadline) {
         while (true) {

@@ -41,14 +41,17 @@ public final class VersionTracker implements AutoCloseable {
     private final NodeContext node;
     private final NodeCatalog catalog;
     private final SavedVersion saved;
+    private final VersionFile<History> history;
     private final Task task;
     private volatile Sources sources;
+    private volatile boolean recalled;
 
     public VersionTracker(long tableId, NodeContext node, NodeCatalog catalog, ClusterState state, Threads threads) {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
         this.saved = new SavedVersion(node.directory(), tableId);
+        this.history = new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
         this.sources = sources(state, tableId, node.nodeId());
         this.task = node.background().task("Following the catalog", tableId, threads, this::step);
         task.wake();
@@ -99,24 +102,28 @@ public final class VersionTracker implements AutoCloseable {
     }
 
     private long step() {
+        if (!recalled) {
+            history.read().ifPresent(earlier -> catalog.recall(tableId, earlier));
+            recalled = true;
+        }
         Sources from = sources;
         KnownVersion known = catalog.newest(tableId);
         boolean storeDown = catalog.store().objects().isKnownDown();
         if (known != null) {
-            saved.save(known, storeDown);
+            save(known, storeDown);
         } else if (storeDown) {
             saved.loadInto(catalog);
         }
         boolean knowsOne = catalog.newest(tableId) != null;
         boolean isCommitter = from.committer().equals(node.nodeId());
-        if (!knowsOne && storeDown && !from.others().isEmpty()) {
-            // After a restart during an outage, any node's version is better than none.
+        if ((!knowsOne || isCommitter) && storeDown && !from.others().isEmpty()) {
+            // After a restart during an outage, any node's version is better than none, or than the one that was saved.
             ask(
                     from.others()
                             .get(ThreadLocalRandom.current()
                                     .nextInt(from.others().size())),
                     from,
-                    SLACK_MILLIS);
+                    knowsOne ? HOLD_MILLIS + SLACK_MILLIS : SLACK_MILLIS);
             return 100;
         }
         if (isCommitter) {
@@ -154,9 +161,17 @@ public final class VersionTracker implements AutoCloseable {
         }
     }
 
+    /** Older versions let a query of recent time do without files, so they must outlive a restart too. */
+    private synchronized void save(KnownVersion known, boolean now) {
+        if (saved.save(known, now) && recalled) {
+            history.write(catalog.history(tableId));
+        }
+    }
+
     /** The table has been dropped. */
-    public void forget() {
+    public synchronized void forget() {
         saved.delete();
+        history.delete();
     }
 
     @Override
@@ -164,7 +179,7 @@ public final class VersionTracker implements AutoCloseable {
         task.close();
         KnownVersion known = catalog.newest(tableId);
         if (known != null) {
-            saved.save(known, true);
+            save(known, true);
         }
         sources.changed().complete(null);
     }

@@ -1,0 +1,65 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Records;
+import io.tidewater.lake.format.SideFile;
+import io.tidewater.spi.task.Trouble;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+
+/** A record about a table's versions on this node's disk. It is only a copy, so failures are reported and not thrown. */
+record VersionFile<T>(Path path, Class<T> type) {
+    /** Parsing takes several times the size. Releases before 0.4.0 saved bounds for every column, without any limit. */
+    private static final int MAX_HEAP_DIVISOR = 12;
+
+    /** A loss of power leaves the old content or the new. */
+    void write(T content) {
+        try {
+            Path next = Files.createDirectories(path.getParent()).resolve(path.getFileName() + ".next");
+            Files.write(next, SideFile.VERSION.wrap(List.of(Records.toBytes(content))));
+            force(next, StandardOpenOption.WRITE);
+            Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
+            force(path.getParent(), StandardOpenOption.READ);
+        } catch (IOException e) {
+            Trouble.report("Saving " + path, e);
+        }
+    }
+
+    /** A damaged file is discarded, and so reported once. */
+    Optional<T> read() {
+        try {
+            if (Files.size(path) > Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR) {
+                throw new IOException("It is too large for this node's heap");
+            }
+            return Optional.of(
+                    Records.fromBytes(SideFile.VERSION.unwrap(path.toString(), Files.readAllBytes(path)), type));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException | TidewaterException e) {
+            Trouble.report("Reading " + path, e);
+            delete();
+            return Optional.empty();
+        }
+    }
+
+    void delete() {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            Trouble.report("Deleting " + path, e);
+        }
+    }
+
+    private static void force(Path path, StandardOpenOption mode) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, mode)) {
+            channel.force(true);
+        }
+    }
+}
