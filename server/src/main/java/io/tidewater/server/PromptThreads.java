@@ -39,6 +39,11 @@ public final class PromptThreads {
     private static final Pattern PROMPT = Pattern.compile(
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
+
+    /** Writes and refusals wait for these too: the thread of HTTP, carriers of virtual threads, timers and the collector. */
+    private static final Pattern WAITED_FOR =
+            Pattern.compile("(http-\\d[-\\d]*|ForkJoinPool-1-|write-queue|stages|ZWorker.*|ZDriver.*|VM Thread)\\s*");
+
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
@@ -115,7 +120,8 @@ public final class PromptThreads {
             if (PROMPT.matcher(name).matches()) {
                 watched.put(thread, new ThreadStanding(sample(thread)));
                 favour(idOf(thread), PROMPT_NICENESS);
-            } else if (COMPILER.matcher(name).matches()) {
+            } else if (COMPILER.matcher(name).matches()
+                    || WAITED_FOR.matcher(name).matches()) {
                 favour(idOf(thread), COMPILER_NICENESS);
             }
         } catch (IOException _) {

@@ -76,7 +76,8 @@ public final class KnownVersion {
         Root baseRoot = base == null ? null : base.root;
         Root root = news.appliedTo(baseRoot);
         Set<String> keys = smallManifests(root).stream().map(ManifestRef::key).collect(Collectors.toSet());
-        return new KnownVersion(root, base, news.entries(baseRoot, base == null ? _ -> null : base::inMemory), cache, keys)
+        return new KnownVersion(
+                        root, base, news.entries(baseRoot, base == null ? _ -> null : base::inMemory), cache, keys)
                 .alone();
     }
 

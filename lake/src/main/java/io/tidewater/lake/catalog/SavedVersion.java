@@ -36,7 +36,10 @@ public final class SavedVersion {
         Map<Long, Long> numbers = new HashMap<>();
         for (File saved : Objects.requireNonNullElse(
                 nodeDirectory.resolve(FOLDER).toFile().listFiles(), new File[0])) {
-            new VersionFile<>(saved.toPath(), Content.class).read().map(Content::root).ifPresent(root -> numbers.put(root.table().id(), root.version()));
+            new VersionFile<>(saved.toPath(), Content.class)
+                    .read()
+                    .map(Content::root)
+                    .ifPresent(root -> numbers.put(root.table().id(), root.version()));
         }
         return numbers;
     }

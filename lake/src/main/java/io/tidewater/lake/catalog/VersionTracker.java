@@ -51,7 +51,8 @@ public final class VersionTracker implements AutoCloseable {
         this.node = node;
         this.catalog = catalog;
         this.saved = new SavedVersion(node.directory(), tableId);
-        this.history = new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
+        this.history =
+                new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
         this.sources = sources(state, tableId, node.nodeId());
         this.task = node.background().task("Following the catalog", tableId, threads, this::step);
         task.wake();

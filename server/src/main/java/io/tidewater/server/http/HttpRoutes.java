@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Lets requests in, finds their handlers, and turns failures into answers. */
 public final class HttpRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
+    private static final ThreadLocal<Turns> TURNS = ThreadLocal.withInitial(Turns::new);
 
     /** Runs on a virtual thread of its own, and may block. */
     public interface Handler {
@@ -94,7 +96,9 @@ public final class HttpRoutes {
 
     public void addPrompt(String method, String pattern, PromptHandler handler) {
         routes.add(new Route(method, segments(pattern), Audience.CLIENTS, (exchange, _, done) -> {
-            if (exchange.hasSmallBody()) {
+            if (!TURNS.get().admit(exchange.channel().eventLoop(), System.nanoTime())) {
+                finish(exchange, failing(crowded()), done);
+            } else if (exchange.hasSmallBody()) {
                 begin(handler, exchange, done);
             } else {
                 Thread.startVirtualThread(() -> begin(handler, exchange, done));
@@ -174,6 +178,13 @@ public final class HttpRoutes {
         } catch (IOException | RuntimeException | StackOverflowError e) {
             finish(exchange, failing(e), done);
         }
+    }
+
+    private static TidewaterException crowded() {
+        return Problem.of(ErrorCode.OVERLOADED, "Statements arrive faster than this node can read them")
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000))
+                .toException();
     }
 
     private static Reply failing(Throwable failure) {

@@ -1,0 +1,18 @@
+# A crowd of readers stopped all writes on small machines
+
+**Found by** the developers, who [left it open](../overloaded-reads.md). An independent tester (a model), on crowds and overload, showed it over HTTP.
+
+**How it showed.** Three nodes shared two cores, with 3,000 readers. In 50 s no read got an answer or a refusal, and nearly every write got nothing in 25 s.
+
+**Cause.** On a small machine the compiler gets nine times the ordinary share of the cores, and the thread of HTTP got only the ordinary one: 1% of a core, by `top`.
+It also begins every statement of a turn before it runs any task, so a write and its acknowledgment each waited behind a thousand reads.
+
+**Fix.** That thread, the carriers of virtual threads, the timers of writes and the collector get the compiler's niceness. And once a turn has had 64 statements and has lasted 500 ms,
+the rest of its statements are refused unread, with a hint (`Turns`). That needs no privileges.
+
+Lowering the priority of queries' threads would need none either. I did not try it, since on a shared machine every other program would then starve them.
+
+**Cost.** Statements over HTTP, `INSERT` among them, can be refused during such a crowd. The overload is survived and not cured: writes still take seconds, and many reads time out.
+The native and PostgreSQL ports, and a node without the right to lower niceness, were not tried under this load.
+
+**Test.** `CrowdedHttpTest` fails without the refusals. The niceness has no test in the project; it was checked only by running the tester's load.
