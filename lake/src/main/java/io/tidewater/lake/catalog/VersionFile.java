@@ -22,11 +22,12 @@ record VersionFile<T>(Path path, Class<T> type) {
     /** A loss of power leaves the old content or the new. */
     void write(T content) {
         try {
-            Path next = Files.createDirectories(path.getParent()).resolve(path.getFileName() + ".next");
+            Path folder = Files.createDirectories(path.getParent());
+            Path next = folder.resolve(path.getFileName() + ".next");
             Files.write(next, SideFile.VERSION.wrap(List.of(Records.toBytes(content))));
             force(next, StandardOpenOption.WRITE);
             Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-            force(path.getParent(), StandardOpenOption.READ);
+            force(folder, StandardOpenOption.READ);
         } catch (IOException e) {
             Trouble.report("Saving " + path, e);
         }
