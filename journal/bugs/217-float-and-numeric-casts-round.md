@@ -11,6 +11,8 @@ and `Column(Float)` created a REAL.
 as a decimal with its own scale. `FLOAT(p)` is now a column type everywhere.
 
 **Failed attempts and wrong guesses.** Dropping the cast was considered, but asyncpg takes the parameter's type from it.
+The first fix kept the cast to `numeric` only while a statement was described. An unnamed column then had another name when it ran, and
+asyncpg took that for a changed result. Both now get the same text (`aNumericParameterIsDescribedAsItRuns`).
 
 **Cost.** A REAL column that an earlier release made from `FLOAT` is no longer equal to `$1::FLOAT` for a value such as 0.1, just as in
 PostgreSQL. Widen it. SQLAlchemy on asyncpg itself was not run, for want of greenlet.

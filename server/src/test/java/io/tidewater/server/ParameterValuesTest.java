@@ -51,7 +51,7 @@ class ParameterValuesTest {
                 "ts = coalesce($1, '2020-01-01')",
                 "ts = coalesce($1, $1)::TIMESTAMP",
                 "ts = nullif($1, '')::TIMESTAMP",
-                "ts = trim($1)::TIMESTAMP",
+                "ts = upper(trim($1))::TIMESTAMP",
                 "ts = CASE WHEN wh > 0 THEN $1 ELSE '2020-01-01' END",
                 "ts = greatest($1, '2026-03-01 11:00')::TIMESTAMP",
                 "ts = least($1, '2026-03-01 13:00')",

@@ -91,6 +91,16 @@ class PostgresValuesTest extends PostgresFixture {
     }
 
     @Test
+    void aNumericParameterIsDescribedAsItRuns() throws SQLException {
+        try (Connection prepared = open(2, "prepareThreshold=-1");
+                PreparedStatement select = prepared.prepareStatement("SELECT 2 * ?::numeric")) {
+            assertThat(select.getMetaData().getColumnType(1)).isEqualTo(Types.NUMERIC);
+            select.setObject(1, "0.00012", Types.OTHER);
+            assertThat(rows(select.executeQuery())).containsExactly("0.00024");
+        }
+    }
+
+    @Test
     void anInsertThatReadsGivesItsCutInABlockAndOverHttp() throws SQLException {
         run("CREATE TABLE metered (id INTEGER); CREATE TABLE billed (id INTEGER); SELECT * FROM metered");
         String copy = "INSERT INTO billed SELECT id FROM metered";

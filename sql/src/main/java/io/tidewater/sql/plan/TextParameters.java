@@ -71,7 +71,8 @@ public final class TextParameters {
             case Expr.Call call ->
                 switch (call.name()) {
                     case "list_value", "nullif", "greatest", "least" -> true;
-                    case "unnest", "trim", "ltrim", "rtrim" -> call.arguments().size() == 1;
+                    case "unnest", "trim", "ltrim", "rtrim", "upper" ->
+                        call.arguments().size() == 1;
                     default -> false;
                 };
             default -> false;

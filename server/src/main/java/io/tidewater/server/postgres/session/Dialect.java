@@ -127,7 +127,7 @@ final class Dialect implements CatalogRewriter.Context {
             int last = index;
             Optional<String> replacement;
             if (keepsItsScale(lexemes, index, statement)) {
-                replacement = Optional.of(lexeme.value());
+                replacement = Optional.of("coalesce(%s, NULL::DECIMAL(1,0))".formatted(lexeme.value()));
                 last += CAST_LEXEMES - 1;
             } else if (lexeme.kind() == Lexeme.Kind.PARAMETER) {
                 replacement = typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
@@ -165,9 +165,9 @@ final class Dialect implements CatalogRewriter.Context {
         return oids;
     }
 
-    /** DuckDB's bare {@code numeric} has three places. Only a description needs the cast, since a value is a decimal already. */
+    /** DuckDB's bare {@code numeric} has three places. A decimal needs no cast, but only some decimal type for when it is described. */
     private static boolean keepsItsScale(List<Lexeme> lexemes, int at, Unrolled statement) {
-        if (statement.values().isEmpty() || !isCastToNumeric(lexemes, at)) {
+        if (!isCastToNumeric(lexemes, at)) {
             return false;
         }
         int index = lexemes.get(at).parameterNumber() - 1;
