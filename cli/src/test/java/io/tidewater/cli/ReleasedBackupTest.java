@@ -1,5 +1,10 @@
 package io.tidewater.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidewater.cli.api.Api;
+import java.util.List;
+import io.tidewater.core.Token;
+import io.tidewater.core.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.local.LocalCluster;
@@ -45,7 +50,21 @@ class ReleasedBackupTest {
                                     SELECT count(*), sum(id), sum(price), (SELECT sum(n) FROM daily), (SELECT count(*) FROM ids),
                                         (SELECT max(id) FROM t WHERE matches(note, 'word7'))
                                     FROM t""", token).get("rows")).hasToString("[[41,820,50.0,41,41,7]]");
+
+            // The cluster that was backed up may have gone on to a second schema, and its clients may still have cuts of that.
+            Cut cut = Token.parse(cluster.sql("SELECT count(*) FROM t").get("cut").asText()).cuts().getFirst();
+            cluster.sql("ALTER TABLE t ADD COLUMN later BIGINT");
+            assertThat(countAt(cluster, cut)).isEqualTo(41);
+            assertThatThrownBy(() -> countAt(cluster, new Cut(cut.tableId(), cut.positions(), 2, cut.floors())))
+                    .hasMessageContaining("has not had");
         }
+    }
+
+    private static int countAt(TestCluster cluster, Cut cut) throws IOException {
+        return cluster.api()
+                .post("/v1/sql", Api.object().put("sql", "SELECT count(*) FROM t").put("at", Token.of(List.of(cut)).toString()))
+                .at("/rows/0/0")
+                .asInt();
     }
 
     private static void unpack(Path archive, Path folder) throws IOException {

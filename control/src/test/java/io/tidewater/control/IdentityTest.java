@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.core.schema.Schema;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
@@ -174,12 +175,20 @@ class IdentityTest extends ClusterFixture {
     }
 
     @Test
-    void aBackupStartsAboveTheEpochsOfItsEarlierRestoresAndOfItsOwnCluster() throws IOException {
+    void aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster() throws IOException {
         startWithTable();
         ClusterRecord backup = nodes.record();
         Instant takenAt = Instant.now();
         int first = restore(backup, takenAt);
+        Schema once = nodes.current().table(11).definition().schema();
         assertThat(restore(backup, takenAt)).isGreaterThan(first);
+        Schema twice = nodes.current().table(11).definition().schema();
+
+        assertThat(twice.columns()).isEqualTo(READINGS.schema().columns());
+        assertThat(twice.version()).isGreaterThan(once.version());
+        assertThat(twice.lastFieldId())
+                .isNotEqualTo(once.lastFieldId())
+                .isGreaterThanOrEqualTo(READINGS.schema().lastFieldId() + 1_000);
 
         // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
         backup = nodes.record();

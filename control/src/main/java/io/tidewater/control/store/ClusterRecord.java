@@ -74,6 +74,9 @@ public record ClusterRecord(
     /** A clock that is far ahead must leave epochs to go on with. */
     private static final int MAX_EPOCH_BY_CLOCK = 2_000_000_000;
 
+    /** As many columns as a table can have. Clients may know that many which were added after a backup. */
+    private static final int FIELD_GAP = 1_000;
+
     public ClusterRecord {
         displacedRuns = Objects.requireNonNullElse(displacedRuns, List.of());
         places = Objects.requireNonNullElse(places, Map.of());
@@ -146,14 +149,19 @@ public record ClusterRecord(
     }
 
     /**
-     * A planted record, numbered above the epochs and incarnations of other clusters that came from the same history. They
+     * A planted record, numbered above the epochs, incarnations and schemas of other clusters that came from the same history. They
      * share no store with this one, so only the clock tells them apart: no cluster issues an epoch a second for long.
      */
     ClusterRecord takenUpAt(Instant now) {
         long sinceBackup = Math.max(0, now.getEpochSecond() - backedUpAtSecond);
         long byClock = Math.max(now.getEpochSecond() - FIRST_SECOND, epochCeiling + sinceBackup);
         int floor = Math.max(epochCeiling, Math.clamp(byClock, 0, MAX_EPOCH_BY_CLOCK));
-        return with(Math.max(incarnation, floor), version, floor, clusterId, voters, claim);
+        // Field IDs index arrays, so they cannot follow the clock. The gap only differs from one restore to the next.
+        int fieldIds = FIELD_GAP + floor % FIELD_GAP;
+        return new ClusterRecord(
+                formatVersion, Math.max(incarnation, floor), version, floor,
+                tables.stream().map(table -> table.skipping(floor, fieldIds)).toList(),
+                droppedTables, credentials, ingestNodes, clusterId, voters, claim, places, createdTables, backedUpAtSecond, displacedRuns);
     }
 
     /** The record of the cluster whose voters run at these places. */

@@ -79,7 +79,7 @@ public record Job(
         ScanRequest.Fragment fragment = request.fragment();
         // Field IDs never change, so an earlier version serves if this node has not yet heard of the cut's.
         Schema schema = table.schema(
-                Math.min(request.cut().schemaVersion(), table.schemas().size()));
+                Math.min(request.cut().schemaVersion(), table.schema().version()));
         List<Column> filtered = Stream.of(
                         List.of(Column.PARTITION, Column.POSITION), request.columns(), schema.columns())
                 .flatMap(List::stream)

@@ -1,5 +1,6 @@
 package io.tidewater.server.write;
 
+import java.util.stream.IntStream;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -49,11 +50,11 @@ public final class NamedRows {
         if (batch.rowCount() != original.rows()) {
             return false;
         }
-        int step = version == table.schema().version() ? 1 : Math.max(1, version - 1);
-        for (int writtenUnder = version; writtenUnder >= 1; writtenUnder -= step) {
-            if (stamped(batch, writtenUnder).checksum() == original.checksum()) {
-                return true;
-            }
+        IntStream writtenUnder = version == table.schema().version()
+                ? table.schemas().reversed().stream().mapToInt(Schema::version)
+                : IntStream.of(version, 1);
+        if (writtenUnder.anyMatch(under -> stamped(batch, under).checksum() == original.checksum())) {
+            return true;
         }
         batch.stamp(MAX_STAMP);
         return version > MAX_STAMP && batch.checksum() == original.checksum();

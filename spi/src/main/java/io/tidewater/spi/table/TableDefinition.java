@@ -1,5 +1,8 @@
 package io.tidewater.spi.table;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
+import java.util.stream.Stream;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id positive, drawn at random, and never used again
  * @param revision rises with every change to this record
- * @param schemas every version, oldest first, since old cuts are read under theirs
+ * @param schemas every version, oldest first, since old cuts are read under theirs. Their numbers can have gaps
  * @param timeFieldId the TIMESTAMP, TIMESTAMPTZ or DATE column that orders history, or {@link #NO_FIELD}
  * @param keyFieldId the column that lookups go by, or {@link #NO_FIELD}
  * @param retentionMillis how long rows are kept, by the time column; 0 keeps them for ever
@@ -100,6 +103,16 @@ public record TableDefinition(
                 value);
     }
 
+    /** The next revision, with the same columns. It leaves out the versions below this one, and so many field IDs. */
+    public TableDefinition skipping(int leastVersion, int fieldIds) {
+        Schema last = schema();
+        Schema next =
+                new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId() + fieldIds);
+        return new TableDefinition(
+                id, name, revision + 1, partitionCount, Stream.concat(schemas.stream(), Stream.of(next)).toList(),
+                timeFieldId, keyFieldId, retentionMillis, views, indexes, plainViews, floorCount, floorIsDue, dropped);
+    }
+
     public TableDefinition withPlainViews(List<PlainView> value) {
         return new TableDefinition(
                 id,
@@ -150,8 +163,15 @@ public record TableDefinition(
         return schemas.getLast();
     }
 
+    /** Only a cut from before a backup was restored can name a version in a gap. */
     public Schema schema(int version) {
-        return schemas.get(version - 1);
+        for (Schema schema : schemas.reversed()) {
+            if (schema.version() == version) {
+                return schema;
+            }
+        }
+        throw new TidewaterException(
+                ErrorCode.INVALID_TOKEN, "The token names a schema that table %s has not had".formatted(name));
     }
 
     public Optional<Column> timeColumn() {

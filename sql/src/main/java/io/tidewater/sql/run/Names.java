@@ -83,10 +83,10 @@ final class Names {
 
     /** A definition that has this schema version, which another node may have heard of first. */
     TableDefinition withSchema(TableDefinition table, int schemaVersion, Deadline deadline) {
-        TableDefinition found = table.schemas().size() >= schemaVersion
+        TableDefinition found = table.schema().version() >= schemaVersion
                 ? table
                 : refresh(deadline).table(table.id()).definition();
-        if (found.schemas().size() < schemaVersion) {
+        if (found.schema().version() < schemaVersion) {
             throw QueryErrors.of(
                     ErrorCode.UNAVAILABLE, "This node has not yet heard of the latest change to " + table.name());
         }

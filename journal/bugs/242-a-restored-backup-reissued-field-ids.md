@@ -1,0 +1,22 @@
+# After a backup was restored, a running program's values went into another column
+
+**Found by** an independent tester (a model), on the operator's tools and the lake's upkeep.
+
+**How it showed.** A column was added after a backup, and a Java program looked the table up. The backup was restored, and another column was added. The program's value for the first
+column was acknowledged, and stored in the second. Likewise a cut from after the backup was honoured under another schema, and gave another column's value.
+
+**Cause.** A restore takes the definition back, and field IDs and schema versions were then counted on from there a second time. Epochs leapt, and these did not.
+
+**Fix.** When a cluster first starts from a backup, each table gets one more schema with the same columns. Its version is [the number from the clock](140-a-second-restore-reused-positions.md) that
+epochs go on from, so versions now have gaps, and a cut that names one in a gap is refused. It also skips 1,000 to 1,999 field IDs, and a batch with a field that no schema has had is refused.
+That protects clients of earlier releases too, which having the client send its schema's version would not.
+
+New table IDs would close all of this without a clock. But object names, keys' rights and every token have the ID, and the manual promises that those come back.
+
+**What is left.** Field IDs index arrays, so they cannot follow the clock. An ID is reused if over 1,000 columns were added after the backup. Two restores of one backup have different gaps, and their
+new columns collide about once in 1,000 for each column added.
+
+**Cost.** One more schema in each table for each restore, which counts toward the cluster's capacity. Checking a batch of such a table allocates up to 8 KB more for each restore.
+A batch that is written over HTTP is copied once more, to carry its long version.
+
+**Tests.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
