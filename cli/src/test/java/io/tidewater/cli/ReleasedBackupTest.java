@@ -1,18 +1,18 @@
 package io.tidewater.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidewater.cli.api.Api;
-import java.util.List;
-import io.tidewater.core.Token;
-import io.tidewater.core.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.cli.api.Api;
 import io.tidewater.cli.local.LocalCluster;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,8 +51,12 @@ class ReleasedBackupTest {
                                         (SELECT max(id) FROM t WHERE matches(note, 'word7'))
                                     FROM t""", token).get("rows")).hasToString("[[41,820,50.0,41,41,7]]");
 
-            // The cluster that was backed up may have gone on to a second schema, and its clients may still have cuts of that.
-            Cut cut = Token.parse(cluster.sql("SELECT count(*) FROM t").get("cut").asText()).cuts().getFirst();
+            // The cluster that was backed up may have gone on to a second schema, and its clients may still have cuts
+            // of that.
+            Cut cut = Token.parse(
+                            cluster.sql("SELECT count(*) FROM t").get("cut").asText())
+                    .cuts()
+                    .getFirst();
             cluster.sql("ALTER TABLE t ADD COLUMN later BIGINT");
             assertThat(countAt(cluster, cut)).isEqualTo(41);
             assertThatThrownBy(() -> countAt(cluster, new Cut(cut.tableId(), cut.positions(), 2, cut.floors())))
@@ -62,7 +66,11 @@ class ReleasedBackupTest {
 
     private static int countAt(TestCluster cluster, Cut cut) throws IOException {
         return cluster.api()
-                .post("/v1/sql", Api.object().put("sql", "SELECT count(*) FROM t").put("at", Token.of(List.of(cut)).toString()))
+                .post(
+                        "/v1/sql",
+                        Api.object()
+                                .put("sql", "SELECT count(*) FROM t")
+                                .put("at", Token.of(List.of(cut)).toString()))
                 .at("/rows/0/0")
                 .asInt();
     }

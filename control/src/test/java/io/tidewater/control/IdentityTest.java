@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import io.tidewater.core.schema.Schema;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
@@ -14,6 +13,7 @@ import io.tidewater.control.leader.Timing;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.testing.MemoryObjectStore;

@@ -13,6 +13,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,10 +200,20 @@ class VoterDiskTest extends ClusterFixture {
     @Test
     void aLeaderSendsNoDamagedSnapshot() throws IOException {
         String rebuilt = rebuildAFollowerFromASnapshot(true);
+        String leader = nodes.leader();
+        nodes.kill(nodes.votersOtherThan(rebuilt).stream()
+                .filter(voter -> !voter.equals(leader))
+                .findFirst()
+                .orElseThrow());
+
+        nodes.create(NOTES);
 
         try (Stream<Path> files = Files.list(root.resolve(rebuilt))) {
             assertThat(files).noneMatch(file -> file.toString().contains("control-unused"));
         }
+        File transfers =
+                raftFile(rebuilt, "raft-meta").getParent().resolveSibling("tmp").toFile();
+        assertThat(transfers.list()).as("failed transfers").isNullOrEmpty();
     }
 
     @Test
@@ -246,7 +257,7 @@ class VoterDiskTest extends ClusterFixture {
 
     /** Returns that follower. */
     private String rebuildAFollowerFromASnapshot(boolean damaged) throws IOException {
-        nodes.set("cluster.snapshot_every", damaged ? "40" : "4");
+        nodes.set("cluster.snapshot_every", "4");
         startWithTable();
         // A restart closes each log's open segment, which lets the snapshots purge it.
         nodes.killAll();
@@ -254,10 +265,19 @@ class VoterDiskTest extends ClusterFixture {
         for (int i = 0; i < 10; i++) {
             get(nodes.part("n1").putCredential("key" + i, "hash", soon()));
         }
-        String leader = nodes.leader();
-        while (raftFiles(leader, SNAPSHOT + ".md5").isEmpty()) {
-            nodes.current();
+        for (String voter : VOTERS) {
+            while (!raftFiles(voter, "log_0-.*").isEmpty()) {
+                nodes.current();
+            }
         }
+        if (damaged) {
+            // No later snapshot may come to the rescue.
+            nodes.killAll();
+            nodes.set("cluster.snapshot_every", "1000000");
+            nodes.start(VOTERS);
+            VOTERS.forEach(nodes::awaitVoting);
+        }
+        String leader = nodes.leader();
         String emptied = nodes.votersOtherThan(leader).getFirst();
         nodes.kill(emptied);
         nodes.wipe(emptied);

@@ -159,9 +159,21 @@ public record ClusterRecord(
         // Field IDs index arrays, so they cannot follow the clock. The gap only differs from one restore to the next.
         int fieldIds = FIELD_GAP + floor % FIELD_GAP;
         return new ClusterRecord(
-                formatVersion, Math.max(incarnation, floor), version, floor,
+                formatVersion,
+                Math.max(incarnation, floor),
+                version,
+                floor,
                 tables.stream().map(table -> table.skipping(floor, fieldIds)).toList(),
-                droppedTables, credentials, ingestNodes, clusterId, voters, claim, places, createdTables, backedUpAtSecond, displacedRuns);
+                droppedTables,
+                credentials,
+                ingestNodes,
+                clusterId,
+                voters,
+                claim,
+                places,
+                createdTables,
+                backedUpAtSecond,
+                displacedRuns);
     }
 
     /** The record of the cluster whose voters run at these places. */

@@ -1,6 +1,5 @@
 package io.tidewater.server.write;
 
-import java.util.stream.IntStream;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -9,6 +8,7 @@ import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The body of a write whose columns go by name, so that each version of the schema makes another batch of it. A batch is

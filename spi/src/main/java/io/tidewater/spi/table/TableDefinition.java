@@ -1,13 +1,13 @@
 package io.tidewater.spi.table;
 
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.ErrorCode;
-import java.util.stream.Stream;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,8 +109,20 @@ public record TableDefinition(
         Schema next =
                 new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId() + fieldIds);
         return new TableDefinition(
-                id, name, revision + 1, partitionCount, Stream.concat(schemas.stream(), Stream.of(next)).toList(),
-                timeFieldId, keyFieldId, retentionMillis, views, indexes, plainViews, floorCount, floorIsDue, dropped);
+                id,
+                name,
+                revision + 1,
+                partitionCount,
+                Stream.concat(schemas.stream(), Stream.of(next)).toList(),
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                plainViews,
+                floorCount,
+                floorIsDue,
+                dropped);
     }
 
     public TableDefinition withPlainViews(List<PlainView> value) {
