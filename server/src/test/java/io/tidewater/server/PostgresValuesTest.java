@@ -2,6 +2,8 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** No value changes between a PostgreSQL driver and a table. */
 class PostgresValuesTest extends PostgresFixture {
@@ -116,6 +120,16 @@ class PostgresValuesTest extends PostgresFixture {
         Map<String, Object> readOn =
                 Map.of("sql", "FROM metered", "since", List.of(answer.get("cut").asText()));
         assertThat(cluster.post(0, "/v1/sql", readOn).ok().get("rows")).hasToString("[]");
+    }
+
+    @Test
+    void copyReadsNumericEscapesInItsOptionsAndSplitsNoRowAtAStrayReturn() throws SQLException, IOException {
+        run("CREATE TABLE notes (note TEXT)");
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        assertThat(stateOf(() -> copies.copyIn("COPY notes FROM STDIN", new StringReader("one\rrow\n"))))
+                .isEqualTo("22P04");
+        copies.copyIn("COPY notes FROM STDIN (NULL E'\\001')", new StringReader("001\r\001\r"));
+        assertThat(run("SELECT note FROM notes ORDER BY note")).containsExactly("001", "null");
     }
 
     @Test

@@ -47,6 +47,8 @@ public final class CopyDecoder {
     private boolean literal;
 
     private boolean afterReturn;
+    private boolean hasLineFeeds;
+    private boolean hasBareReturns;
     private boolean inHeader;
     private boolean ended;
 
@@ -94,7 +96,14 @@ public final class CopyDecoder {
 
     private void add(byte next) {
         boolean secondHalfOfBreak = afterReturn && next == '\n';
+        hasLineFeeds |= !literal && next == '\n';
+        hasBareReturns |= afterReturn && !secondHalfOfBreak;
         afterReturn = false;
+        if (hasLineFeeds && hasBareReturns) {
+            // It is part of a value then, and would split that row in two.
+            throw malformed(
+                    "a carriage return that ends no line must be " + (format.csv() ? "quoted" : "written as \\r"));
+        }
         if (secondHalfOfBreak) {
             return;
         }

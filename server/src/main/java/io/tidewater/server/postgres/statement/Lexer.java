@@ -14,6 +14,7 @@ public final class Lexer {
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d_]*+(?:\\.\\d*+)?(?:[eE][-+]?\\d++)?");
     private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,5}+(?!\\d)");
     private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[A-Za-z_]\\w{0,62}+)?\\$");
+    private static final Pattern NUMERIC_ESCAPE = Pattern.compile("[0-7]{1,3}|x\\p{XDigit}{1,2}|u\\p{XDigit}{4}");
     private static final Pattern OPERATOR = Pattern.compile("::|!?~~?\\*?|[<>!]=|<>");
 
     private final String sql;
@@ -93,7 +94,13 @@ public final class Lexer {
             if (c == quote && !(more && sql.charAt(next) == quote)) {
                 return new Lexeme(quote == '"' ? Kind.QUOTED_NAME : Kind.STRING, value.toString(), start, next);
             }
-            if (c == quote || (c == '\\' && escapes && more)) {
+            if (c == '\\' && escapes && take(NUMERIC_ESCAPE)) {
+                String code = matcher.group();
+                value.append((char)
+                        (Character.isDigit(code.charAt(0))
+                                ? Integer.parseInt(code, 8)
+                                : Integer.parseInt(code.substring(1), 16)));
+            } else if (c == quote || (c == '\\' && escapes && more)) {
                 value.append(unescape(sql.charAt(next++)));
             } else {
                 value.append(c);
