@@ -12,4 +12,4 @@ I meant to release a `durable` write's bytes once it is replicated, by writing a
 
 **Cost.** Under pressure a body can be decoded more than once. A node of 2 GiB holds about 128 MB of waiting large writes, and refuses more.
 
-**Test.** `RequestMemoryTest`, and `HeavyRequestsTest.writesThatWaitAreCountedAsTheyAreDecodedAndSmallOnesPassThem`.
+**Test.** `RequestMemoryTest`, and `HeavyRequestsTest.writesThatWaitAreCountedUntilTheyAreAnswered`.

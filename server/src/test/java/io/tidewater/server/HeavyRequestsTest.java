@@ -4,6 +4,9 @@ import static io.tidewater.server.InProcessCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -96,7 +99,7 @@ class HeavyRequestsTest {
     }
 
     @Test
-    void writesThatWaitAreCountedAsTheyAreDecodedAndSmallOnesPassThem() throws IOException {
+    void writesThatWaitAreCountedUntilTheyAreAnswered() throws IOException {
         cluster.sql(0, "CREATE TABLE waiting (note TEXT) WITH (partitions = 1)");
         byte[] body = gzip("note\n" + ("x".repeat(999) + "\n").repeat(10_000));
         cluster.setStoreFaults("{\"latency_ms\": 4000}");
@@ -153,6 +156,23 @@ class HeavyRequestsTest {
         }
 
         assertThat(count("slow")).isEqualTo(1);
+    }
+
+    @Test
+    void aBlockRefusesATallSparseBatchBeforeItPadsIt() throws SQLException {
+        cluster.sql(0, IntStream.range(0, 900)
+                .mapToObj(column -> "c%d UUID".formatted(column))
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (flag BOOLEAN, ", ") WITH (partitions = 1)")));
+        cluster.sql(0, "CREATE TABLE few (n INTEGER) WITH (partitions = 1)");
+        cluster.write(0, "few", "", "{\"n\":1}".repeat(1_000)).ok();
+        String url = "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(0) + 2);
+        try (Connection connection = DriverManager.getConnection(url)) {
+            connection.setAutoCommit(false);
+
+            // With its nulls it would take 14 GB.
+            assertThat(PostgresFixture.failure(() -> PostgresFixture.run(connection, "INSERT INTO wide (flag) SELECT true FROM few a, few b")).getMessage())
+                    .contains("commit more often");
+        }
     }
 
     private static InProcessCluster.Answer sql(String sql, Object parameter) {

@@ -1,5 +1,7 @@
 package io.tidewater.core.protocol;
 
+import java.util.Collection;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
@@ -67,9 +69,17 @@ final class RequestCodec implements Codec<QueryRequest> {
             case 'i' -> narrowed(in.readLong());
             case 's' -> Fields.readText(in);
             case 'd' -> in.readDouble();
-            case 'r' -> Records.fromBytes(Fields.readBytes(in), Object.class);
+            case 'r' -> single(Records.fromClient(Fields.readBytes(in), Object.class));
             default -> throw new IllegalArgumentException("a parameter has no known type");
         };
+    }
+
+    /** Each of many parameters could otherwise have as many parts as a whole request may. */
+    private static @Nullable Object single(@Nullable Object value) {
+        if (value instanceof Collection || value instanceof Map) {
+            throw new IllegalArgumentException("a parameter must be a single value");
+        }
+        return value;
     }
 
     /** A whole number has the smallest type that holds it, on every interface. */

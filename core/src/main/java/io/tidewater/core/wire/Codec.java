@@ -1,5 +1,6 @@
 package io.tidewater.core.wire;
 
+import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 
@@ -23,6 +24,15 @@ public interface Codec<T> {
 
     /** A codec for a record that is not on the row path. See {@link Records}. */
     static <T> Codec<T> of(Class<T> type) {
+        return ofRecord(bytes -> Records.fromBytes(bytes, type));
+    }
+
+    /** The same for a client's request. */
+    static <T> Codec<T> ofRequest(Class<T> type) {
+        return ofRecord(bytes -> Records.fromClient(bytes, type));
+    }
+
+    private static <T> Codec<T> ofRecord(Function<byte[], T> reader) {
         return new Codec<>() {
             @Override
             public void encode(T value, ByteBuf out) {
@@ -31,7 +41,7 @@ public interface Codec<T> {
 
             @Override
             public T decode(ByteBuf in) {
-                return Records.fromBytes(ByteBufUtil.getBytes(in), type);
+                return reader.apply(ByteBufUtil.getBytes(in));
             }
         };
     }

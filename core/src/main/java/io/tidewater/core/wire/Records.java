@@ -27,6 +27,11 @@ import java.lang.foreign.ValueLayout;
 public final class Records {
     private static final ObjectMapper SMILE = configure(new SmileMapper());
 
+    /** A token can take one byte in a frame, and a hundred on the heap. */
+    private static final int MAX_CLIENT_TOKENS = 500_000;
+
+    private static final ObjectMapper FROM_CLIENTS = withTokenLimit(configure(new SmileMapper()));
+
     private Records() {}
 
     /** Makes a mapper treat records and batches in this way, whatever its format. */
@@ -66,10 +71,25 @@ public final class Records {
     }
 
     public static <T> T fromBytes(byte[] bytes, Class<T> type) {
+        return read(SMILE, bytes, type);
+    }
+
+    /** The same for what a client has sent, which may have only so many parts. */
+    public static <T> T fromClient(byte[] bytes, Class<T> type) {
+        return read(FROM_CLIENTS, bytes, type);
+    }
+
+    private static <T> T read(ObjectMapper mapper, byte[] bytes, Class<T> type) {
         try {
-            return SMILE.readValue(bytes, type);
+            return mapper.readValue(bytes, type);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static ObjectMapper withTokenLimit(ObjectMapper mapper) {
+        StreamReadConstraints limits = mapper.getFactory().streamReadConstraints();
+        mapper.getFactory().setStreamReadConstraints(limits.rebuild().maxTokenCount(MAX_CLIENT_TOKENS).build());
+        return mapper;
     }
 }

@@ -17,6 +17,15 @@ public final class Caches {
                 .build();
     }
 
+    /** For values of which most are small. A large one counts as many. */
+    public static <K, V> Cache<K, V> ofCount(int maxCount, ToIntFunction<V> countsAs) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(maxCount)
+                .<K, V>weigher((_, value) -> countsAs.applyAsInt(value))
+                .build();
+    }
+
     public static <K, V> Cache<K, V> ofBytes(long maxBytes, Duration maxIdle, ToIntFunction<V> weightBytes) {
         return Caffeine.newBuilder()
                 .executor(Runnable::run)

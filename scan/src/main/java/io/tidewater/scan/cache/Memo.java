@@ -1,5 +1,6 @@
 package io.tidewater.scan.cache;
 
+import java.util.function.ToIntFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import java.util.Map;
@@ -14,6 +15,11 @@ public final class Memo<K, V> {
 
     public Memo(int maxCount) {
         values = Caches.ofCount(maxCount);
+    }
+
+    /** A large value counts as many. */
+    public Memo(int maxCount, ToIntFunction<V> countsAs) {
+        values = Caches.ofCount(maxCount, countsAs);
     }
 
     /** A failure is not shared, since it may come from one caller's deadline or arguments. The others then try for themselves. */

@@ -36,7 +36,7 @@ public final class RequestMemory implements AutoCloseable {
         if (closed || wanted <= heldBytes) {
             return;
         }
-        if (reservation != null || !growSmall(wanted)) {
+        if (reservation != null || !takeSmall(heldBytes, wanted)) {
             MemoryPool.Reservation large = reservation == null ? pool.forRequest(0) : reservation;
             if (!large.tryResize(wanted)) {
                 refusedBytes = wanted;
@@ -56,6 +56,10 @@ public final class RequestMemory implements AutoCloseable {
         }
         if (reservation == null) {
             allSmallBytes.addAndGet(bytes - heldBytes);
+        } else if (takeSmall(0, bytes)) {
+            // The pool's largest reservations wait until it is empty, and this request may stay for long.
+            reservation.close();
+            reservation = null;
         } else {
             reservation.resize(bytes);
         }
@@ -101,14 +105,14 @@ public final class RequestMemory implements AutoCloseable {
         }
     }
 
-    private boolean growSmall(long wanted) {
+    private boolean takeSmall(long had, long wanted) {
         if (wanted > SMALL_BYTES) {
             return false;
         }
-        if (allSmallBytes.addAndGet(wanted - heldBytes) <= pool.stepBytes() / 4) {
+        if (allSmallBytes.addAndGet(wanted - had) <= pool.stepBytes() / 4) {
             return true;
         }
-        allSmallBytes.addAndGet(heldBytes - wanted);
+        allSmallBytes.addAndGet(had - wanted);
         return false;
     }
 

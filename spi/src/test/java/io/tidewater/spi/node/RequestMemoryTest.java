@@ -74,6 +74,16 @@ class RequestMemoryTest {
     }
 
     @Test
+    void aRequestThatHasBecomeSmallLeavesThePool() {
+        RequestMemory memory = pool.forGrowingRequest();
+        memory.growTo(20 * MIB);
+        memory.shrinkTo(1_000);
+
+        assertThat(pool.reservedBytes()).isZero();
+        assertThat(pool.smallRequestBytes()).isEqualTo(1_000);
+    }
+
+    @Test
     void aRequestThatWasEndedTakesNoMore() {
         RequestMemory memory = pool.forGrowingRequest();
         memory.close();

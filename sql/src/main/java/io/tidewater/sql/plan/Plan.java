@@ -15,4 +15,12 @@ public record Plan(
         String sql,
         List<Read> reads,
         List<ResultColumn> columns,
-        @Nullable List<Step> steps) {}
+        @Nullable List<Step> steps) {
+    private static final int COLUMNS_OF_A_USUAL_PLAN = 200;
+
+    /** For how many usual plans it counts in a cache. A short statement with many stars can have a million columns. */
+    public int weight() {
+        int inputs = reads.stream().mapToInt(read -> read.columns().size()).sum();
+        return 1 + (columns.size() + inputs) / COLUMNS_OF_A_USUAL_PLAN;
+    }
+}

@@ -39,7 +39,7 @@ public final class Planner {
     private final Engine engine;
     private final Parser parser;
     private final Memo<String, ParsedSelect> statements = new Memo<>(CACHED_STATEMENTS);
-    private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS);
+    private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS, Plan::weight);
 
     private final Memo<Use, String> typesOfUses = new Memo<>(CACHED_STATEMENTS);
 

@@ -11,7 +11,7 @@ final class ReadyPlans {
     private static final int MAX_PLANS = 1_024;
 
     private final Cluster cluster;
-    private final Cache<String, ReadyPlan> plans = Caches.ofCount(MAX_PLANS);
+    private final Cache<String, ReadyPlan> plans = Caches.ofCount(MAX_PLANS, ready -> ready.plan.weight());
 
     ReadyPlans(Cluster cluster) {
         this.cluster = cluster;

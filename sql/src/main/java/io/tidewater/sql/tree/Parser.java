@@ -1,5 +1,7 @@
 package io.tidewater.sql.tree;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -30,7 +32,7 @@ public final class Parser {
 
     private static final int LARGE_SQL_CHARS = 16 << 10;
 
-    private final Object oneLargeTreeAtATime = new Object();
+    private final Semaphore oneLargeTreeAtATime = new Semaphore(1, true);
     private final Engine engine;
 
     public Parser(Engine engine) {
@@ -46,8 +48,18 @@ public final class Parser {
         if (sql.length() - start <= LARGE_SQL_CHARS) {
             return read(sql, start, deadline);
         }
-        synchronized (oneLargeTreeAtATime) {
+        try {
+            if (!oneLargeTreeAtATime.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "The statement waited too long behind other large ones");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The statement was cancelled", e);
+        }
+        try {
             return read(sql, start, deadline);
+        } finally {
+            oneLargeTreeAtATime.release();
         }
     }
 

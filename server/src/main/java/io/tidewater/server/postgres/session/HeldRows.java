@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
@@ -40,6 +41,13 @@ final class HeldRows implements AutoCloseable {
                     "%s was altered after this block's first write; start a new block".formatted(table.name()));
         }
         BatchCheck.verify(batch, table.schemas());
+        long paddedBytes = rows.sizeBytes();
+        for (Column column : table.schema().columns()) {
+            int width = column.type().widthBytes() == 0 ? Integer.BYTES : column.type().widthBytes();
+            paddedBytes += batch.indexOf(column.fieldId()) < 0 ? (long) width * batch.rowCount() : 0;
+        }
+        requireRoom(paddedBytes);
+        memory.resizeForColumns(Math.min(paddedBytes + batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
             int source = batch.indexOf(column.column().fieldId());
@@ -49,11 +57,14 @@ final class HeldRows implements AutoCloseable {
                 column.addRows(batch.column(source), 0, batch.rowCount());
             }
         }
-        if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+        requireRoom(rows.sizeBytes());
+    }
+
+    private static void requireRoom(long sizeBytes) {
+        if (sizeBytes > ColumnBatch.MAX_WRITE_BYTES) {
             throw SqlState.LIMIT_EXCEEDED.error("A block's rows are one write of at most %d MiB; commit more often"
                     .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20));
         }
-        memory.resizeForColumns(rows.sizeBytes());
     }
 
     void keepFirst(int count) {
