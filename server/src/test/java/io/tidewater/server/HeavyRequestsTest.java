@@ -4,13 +4,13 @@ import static io.tidewater.server.InProcessCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -160,9 +160,12 @@ class HeavyRequestsTest {
 
     @Test
     void aBlockRefusesATallSparseBatchBeforeItPadsIt() throws SQLException {
-        cluster.sql(0, IntStream.range(0, 900)
-                .mapToObj(column -> "c%d UUID".formatted(column))
-                .collect(Collectors.joining(", ", "CREATE TABLE wide (flag BOOLEAN, ", ") WITH (partitions = 1)")));
+        cluster.sql(
+                0,
+                IntStream.range(0, 900)
+                        .mapToObj(column -> "c%d UUID".formatted(column))
+                        .collect(Collectors.joining(
+                                ", ", "CREATE TABLE wide (flag BOOLEAN, ", ") WITH (partitions = 1)")));
         cluster.sql(0, "CREATE TABLE few (n INTEGER) WITH (partitions = 1)");
         cluster.write(0, "few", "", "{\"n\":1}".repeat(1_000)).ok();
         String url = "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(0) + 2);
@@ -170,7 +173,9 @@ class HeavyRequestsTest {
             connection.setAutoCommit(false);
 
             // With its nulls it would take 14 GB.
-            assertThat(PostgresFixture.failure(() -> PostgresFixture.run(connection, "INSERT INTO wide (flag) SELECT true FROM few a, few b")).getMessage())
+            assertThat(PostgresFixture.failure(() -> PostgresFixture.run(
+                                    connection, "INSERT INTO wide (flag) SELECT true FROM few a, few b"))
+                            .getMessage())
                     .contains("commit more often");
         }
     }

@@ -155,6 +155,30 @@ class StalledClientsTest {
     }
 
     @Test
+    void aNativeFollowerEndsWithItsConnection() throws IOException {
+        cluster.sql(0, "CREATE TABLE quiet (n INTEGER) WITH (partitions = 1)");
+        QueryRequest follow = new QueryRequest(
+                "SELECT * FROM quiet",
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                Level.REPLICATED,
+                3_600_000,
+                List.of(),
+                Level.REPLICATED);
+        String followers = "SELECT count(*) FROM system.queries WHERE sql = 'SELECT * FROM quiet' AND state = '%s'";
+        Socket socket = send(NATIVE, nativeHello(), nativeCall(ClientProtocol.QUERY, 1, follow));
+        eventually(() ->
+                cluster.sql(0, followers.formatted("planning")).at("/rows/0/0").asInt() == 1);
+
+        socket.close();
+
+        eventually(() ->
+                cluster.sql(0, followers.formatted("failed")).at("/rows/0/0").asInt() == 1);
+    }
+
+    @Test
     void aStalledCopyEndsAtItsStatementTimeoutAndKeepsItsConnection() throws IOException {
         Socket socket = send(
                 POSTGRES, postgresStartup("1s"), postgresQuery("COPY notes FROM STDIN"), postgresMessage('d', "x\n"));

@@ -1,12 +1,12 @@
 package io.tidewater.core.protocol;
 
-import java.util.Collection;
-import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Records;
+import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A query's components in order, as {@link Fields}. Each parameter starts with a letter for its type. */

@@ -1,8 +1,8 @@
 package io.tidewater.core.wire;
 
-import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.function.Function;
 
 /** Turns a message into a frame's payload and back. */
 public interface Codec<T> {

@@ -12,6 +12,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.io.IOException;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,12 @@ public final class Dispatcher<C> {
         CompletableFuture<R> handle(Q request, C caller);
     }
 
-    private record Route<Q, R, C>(Method<Q, R> method, Handler<Q, R, C> handler) {}
+    /** A handler of work that can last long. {@code abandoned} completes, on a thread that may block, if the caller goes first. */
+    public interface LongHandler<Q, R, C> {
+        CompletableFuture<R> handle(Q request, C caller, CompletableFuture<Void> abandoned);
+    }
+
+    private record Route<Q, R, C>(Method<Q, R> method, LongHandler<Q, R, C> handler, boolean lasts) {}
 
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
@@ -56,7 +62,16 @@ public final class Dispatcher<C> {
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
-        if (routes.putIfAbsent(method.id(), new Route<>(method, handler)) != null) {
+        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false));
+    }
+
+    public <Q, R> void serveLong(Method<Q, R> method, LongHandler<Q, R, C> handler) {
+        add(new Route<>(method, handler, true));
+    }
+
+    private void add(Route<?, ?, C> route) {
+        Method<?, ?> method = route.method();
+        if (routes.putIfAbsent(method.id(), route) != null) {
             throw new IllegalStateException("Method ID %d of %s is taken".formatted(method.id(), method.name()));
         }
     }
@@ -65,7 +80,7 @@ public final class Dispatcher<C> {
     @SuppressWarnings("unchecked")
     public <Q, R> CompletableFuture<R> callLocally(Method<Q, R> method, Q request, C caller) {
         try {
-            return ((Route<Q, R, C>) route(method.id())).handler().handle(request, caller);
+            return ((Route<Q, R, C>) route(method.id())).handler().handle(request, caller, new CompletableFuture<>());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -104,6 +119,7 @@ public final class Dispatcher<C> {
         private @Nullable C caller;
         private boolean fromNode;
         private int openRequests;
+        private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
         Requests(FrameReader decoder, ClientBuffers buffers) {
             this.buffers = buffers;
@@ -203,7 +219,8 @@ public final class Dispatcher<C> {
                 boolean wantsAnswer,
                 int call) {
             Method<Q, R> method = route.method();
-            CompletableFuture<R> answer = route.handler().handle(decode(method, payload), from);
+            CompletableFuture<Void> abandoned = new CompletableFuture<>();
+            CompletableFuture<R> answer = route.handler().handle(decode(method, payload), from, abandoned);
             if (!wantsAnswer) {
                 Network.delayAcknowledgments(context.channel());
                 return;
@@ -211,11 +228,20 @@ public final class Dispatcher<C> {
             if (++openRequests == MAX_OPEN_REQUESTS) {
                 paceReading(context);
             }
+            if (route.lasts()) {
+                longRequests.put(abandoned, true);
+            }
             answer.whenComplete((value, failure) -> {
-                if (context.executor().inEventLoop()) {
+                Runnable finish = () -> {
+                    if (route.lasts()) {
+                        longRequests.remove(abandoned);
+                    }
                     reply(context, method, call, value, failure);
+                };
+                if (context.executor().inEventLoop()) {
+                    finish.run();
                 } else if (!context.executor().isShuttingDown()) {
-                    context.executor().execute(() -> reply(context, method, call, value, failure));
+                    context.executor().execute(finish);
                 }
             });
         }
@@ -243,6 +269,12 @@ public final class Dispatcher<C> {
                     .config()
                     .setAutoRead(openRequests < MAX_OPEN_REQUESTS
                             && context.channel().isWritable());
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            longRequests.forEach((abandoned, _) -> abandoned.completeAsync(() -> null, Thread::startVirtualThread));
+            context.fireChannelInactive();
         }
 
         @Override

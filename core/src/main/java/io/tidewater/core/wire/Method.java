@@ -45,6 +45,7 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
     }
 
     public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {
-        return new Method<>(id, name, lane, id < FIRST_PEER_ID ? Codec.ofRequest(request) : Codec.of(request), Codec.of(response));
+        return new Method<>(
+                id, name, lane, id < FIRST_PEER_ID ? Codec.ofRequest(request) : Codec.of(request), Codec.of(response));
     }
 }

@@ -89,7 +89,9 @@ public final class Records {
 
     private static ObjectMapper withTokenLimit(ObjectMapper mapper) {
         StreamReadConstraints limits = mapper.getFactory().streamReadConstraints();
-        mapper.getFactory().setStreamReadConstraints(limits.rebuild().maxTokenCount(MAX_CLIENT_TOKENS).build());
+        mapper.getFactory()
+                .setStreamReadConstraints(
+                        limits.rebuild().maxTokenCount(MAX_CLIENT_TOKENS).build());
         return mapper;
     }
 }

@@ -22,8 +22,17 @@ class RequestLimitsTest {
 
     private static QueryRequest sendWith(Method<QueryRequest, QueryPage> method, int parameters) {
         ByteBuf bytes = Unpooled.buffer();
-        method.request().encode(
-                new QueryRequest("SELECT 1", Collections.nCopies(parameters, 1), List.of(), List.of(), false, Level.REPLICATED, 1), bytes);
+        method.request()
+                .encode(
+                        new QueryRequest(
+                                "SELECT 1",
+                                Collections.nCopies(parameters, 1),
+                                List.of(),
+                                List.of(),
+                                false,
+                                Level.REPLICATED,
+                                1),
+                        bytes);
         return method.request().decode(bytes);
     }
 }

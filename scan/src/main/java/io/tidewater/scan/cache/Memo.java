@@ -1,12 +1,12 @@
 package io.tidewater.scan.cache;
 
-import java.util.function.ToIntFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** A bounded cache of values that take long to compute, so that callers who want the same one at once share the work. */
 public final class Memo<K, V> {

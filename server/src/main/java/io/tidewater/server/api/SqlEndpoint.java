@@ -35,7 +35,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
@@ -43,8 +42,6 @@ public final class SqlEndpoint {
 
     /** A short read's rows up to this size are formatted on the connection's thread. */
     private static final int PROMPT_BYTES = 32 << 10;
-
-    private static final Pattern READ = Pattern.compile("\\s*+(select|explain)", Pattern.CASE_INSENSITIVE);
 
     private final Services services;
     private final Tickets tickets;
@@ -88,18 +85,15 @@ public final class SqlEndpoint {
                         .orElseGet(() -> execute(request.begunAt(beganNanos), exchange, format)));
     }
 
-    /** A read ends when its caller goes away. Any other statement is carried out, since it may be half done. */
     private HttpRoutes.Reply execute(QueryRequest request, Exchange exchange, RowFormat format) {
-        boolean isRead = READ.matcher(request.sql()).lookingAt();
-        CompletableFuture<?> cancel = isRead ? exchange.whenAbandoned() : new CompletableFuture<>();
+        // Its arrays may have made it far larger than its body.
+        exchange.memory().growTo(Services.heapBytes(request));
         return new HttpRoutes.Reply(
                 true,
-                () -> services.sql()
-                        .submit(
+                () -> services.submit(
                                 request,
                                 exchange.access(),
-                                cancel,
-                                services.workers().statements(),
+                                exchange.whenAbandoned(),
                                 result -> stream(exchange, result, format))
                         .join());
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
@@ -28,9 +27,6 @@ public final class StageEndpoints {
     private static final long DEFAULT_INTERVAL_MILLIS = 100;
     /** A quiet stream says so this often, which also notices a leader that has gone silent. */
     private static final long HEARTBEAT_MILLIS = 2_000;
-
-    /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
-    private static final long WAIT_TURN_MILLIS = 30_000;
 
     private static final int MAX_STREAMS = 1_000;
 
@@ -62,24 +58,14 @@ public final class StageEndpoints {
         if (!arguments.has("tokens")) {
             throw Arguments.invalid("'tokens' is required");
         }
-        List<Token> tokens = arguments.tokens("tokens");
-        Deadline deadline = arguments.deadline();
-        while (!exchange.whenAbandoned().isDone()) {
-            Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
-            try {
-                services.stages()
-                        .await(tokens, arguments.text("stage"), exchange.access(), turn)
-                        .join();
-                Json.send(exchange, 200, Json.object().put("reached", true));
-                return;
-            } catch (RuntimeException e) {
-                if (turn.equals(deadline)
-                        || !turn.hasPassed()
-                        || !TidewaterException.from(e).code().isTransient()) {
-                    throw e;
-                }
-            }
-        }
+        services.await(
+                        arguments.tokens("tokens"),
+                        arguments.text("stage"),
+                        exchange.access(),
+                        arguments.deadline(),
+                        exchange.whenAbandoned())
+                .join();
+        Json.send(exchange, 200, Json.object().put("reached", true));
     }
 
     private void watermarks(Exchange exchange, List<String> names) throws IOException {

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
 public final class NativeEndpoints {
     private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
-    private static final int VALUE_BYTES = 48;
 
     private final Services services;
     private final MemoryPool pool;
@@ -47,21 +46,21 @@ public final class NativeEndpoints {
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
                         .thenCompose(table -> services.writes().status(table.definition(), request, caller.access())));
-        serve(ClientProtocol.QUERY, this::query);
-        serve(ClientProtocol.SMILE_QUERY, this::query);
+        serveLong(ClientProtocol.QUERY, this::query);
+        serveLong(ClientProtocol.SMILE_QUERY, this::query);
         serve(
                 ClientProtocol.NODES,
                 (_, _) -> CompletableFuture.completedFuture(
                         routes.addresses(services.cluster().state())));
         serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
-        serve(
+        serveLong(
                 ClientProtocol.WAIT,
-                (request, caller) -> services.stages()
-                        .await(
+                (request, caller, abandoned) -> services.await(
                                 request.tokens(),
                                 request.stage(),
                                 caller.access(),
-                                Deadline.afterMillis(request.timeoutMillis()))
+                                Deadline.afterMillis(request.timeoutMillis()),
+                                abandoned)
                         .thenApply(_ -> Empty.VALUE));
         serve(ClientProtocol.WATERMARKS, (request, caller) -> {
             Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
@@ -76,55 +75,46 @@ public final class NativeEndpoints {
         serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
     }
 
-    /** A connection outlives its greeting, so each request needs the key to be good still. */
     private <Q, R> void serve(Method<Q, R> method, Dispatcher.Handler<Q, R, SocketPeers.Caller> handler) {
-        dispatcher.serve(method, (request, caller) -> {
-            try {
-                caller.access().requireValid();
-            } catch (TidewaterException e) {
-                throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
-            }
-            return handler.handle(request, caller);
-        });
+        dispatcher.serve(method, (request, caller) -> handler.handle(request, valid(caller)));
     }
 
-    private CompletableFuture<QueryPage> query(QueryRequest given, SocketPeers.Caller caller) {
+    private <Q, R> void serveLong(Method<Q, R> method, Dispatcher.LongHandler<Q, R, SocketPeers.Caller> handler) {
+        dispatcher.serveLong(method, (request, caller, abandoned) -> handler.handle(request, valid(caller), abandoned));
+    }
+
+    /** A connection outlives its greeting, so each request needs the key to be good still. */
+    private static SocketPeers.Caller valid(SocketPeers.Caller caller) {
+        try {
+            caller.access().requireValid();
+            return caller;
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        }
+    }
+
+    private CompletableFuture<QueryPage> query(
+            QueryRequest given, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
         QueryRequest request = given.mapParams(TextValues::asParameter);
         long beganNanos = System.nanoTime();
         return services.shortReads()
                 .answer(request, caller.access())
                 .thenCompose(page -> page.isPresent()
                         ? CompletableFuture.completedFuture(page.get())
-                        : execute(request.begunAt(beganNanos), caller));
+                        : execute(request.begunAt(beganNanos), caller, abandoned));
     }
 
-    private CompletableFuture<QueryPage> execute(QueryRequest request, SocketPeers.Caller caller) {
+    private CompletableFuture<QueryPage> execute(
+            QueryRequest request, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
         RequestMemory memory = pool.forGrowingRequest();
         try {
-            memory.growTo(heapBytes(request));
-            return services.sql()
-                    .submit(
-                            request,
-                            caller.access(),
-                            new CompletableFuture<>(),
-                            services.workers().statements(),
-                            cursors::first)
+            memory.growTo(Services.heapBytes(request));
+            return services.submit(request, caller.access(), abandoned, cursors::first)
                     .whenComplete((_, _) -> memory.close());
         } catch (RuntimeException e) {
             memory.close();
             throw e;
         }
-    }
-
-    private static long heapBytes(QueryRequest request) {
-        long bytes = 2L * request.sql().length();
-        for (Object value : request.params()) {
-            bytes += VALUE_BYTES
-                    + (value instanceof String text
-                            ? 2L * text.length()
-                            : value instanceof byte[] blob ? blob.length : 0);
-        }
-        return bytes;
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

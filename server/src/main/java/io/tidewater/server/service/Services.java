@@ -1,6 +1,8 @@
 package io.tidewater.server.service;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.Tables;
@@ -11,7 +13,10 @@ import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.sql.SqlService;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** The services behind a node's interfaces. */
 public record Services(
@@ -22,6 +27,48 @@ public record Services(
         SqlService sql,
         ShortReads shortReads,
         Workers workers) {
+    private static final Pattern READ = Pattern.compile("\\s*+(select|explain)", Pattern.CASE_INSENSITIVE);
+
+    private static final int VALUE_BYTES = 48;
+
+    /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
+    private static final long WAIT_TURN_MILLIS = 30_000;
+
+    /**
+     * Runs a statement by the general path, and gives its result to {@code reader} on a thread that may block. A read ends when
+     * its caller goes away. Any other statement is carried out, since it may be half done.
+     */
+    public <T> CompletableFuture<T> submit(
+            QueryRequest request, Access access, CompletableFuture<?> abandoned, Function<QueryResult, T> reader) {
+        CompletableFuture<?> cancel = READ.matcher(request.sql()).lookingAt() ? abandoned : new CompletableFuture<>();
+        return sql.submit(request, access, cancel, workers.statements(), reader);
+    }
+
+    /** About what a statement and its parameters take while it waits and runs. */
+    public static long heapBytes(QueryRequest request) {
+        long bytes = 2L * request.sql().length();
+        for (Object value : request.params()) {
+            bytes += VALUE_BYTES
+                    + (value instanceof String text
+                            ? 2L * text.length()
+                            : value instanceof byte[] blob ? blob.length : 0);
+        }
+        return bytes;
+    }
+
+    /** Waits for tokens to reach a stage, but not for long after the caller has gone. */
+    public CompletableFuture<Void> await(
+            List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
+        Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
+        return stages.await(tokens, stage, access, turn).exceptionallyCompose(failure -> {
+            boolean goesOn = !turn.equals(deadline)
+                    && turn.remainingMillis() < WAIT_TURN_MILLIS / 2
+                    && !abandoned.isDone()
+                    && TidewaterException.from(failure).code().isTransient();
+            return goesOn ? await(tokens, stage, access, deadline, abandoned) : CompletableFuture.failedFuture(failure);
+        });
+    }
+
     /** Runs a statement by the quickest path. It blocks. */
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         access.requireValid();

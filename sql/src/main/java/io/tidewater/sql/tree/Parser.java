@@ -1,7 +1,5 @@
 package io.tidewater.sql.tree;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -16,6 +14,8 @@ import io.tidewater.scan.engine.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** Turns the text of one SELECT into a tree, with DuckDB's own parser. Any thread may call. */
 public final class Parser {
@@ -50,7 +50,8 @@ public final class Parser {
         }
         try {
             if (!oneLargeTreeAtATime.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
-                throw new TidewaterException(ErrorCode.TIMEOUT, "The statement waited too long behind other large ones");
+                throw new TidewaterException(
+                        ErrorCode.TIMEOUT, "The statement waited too long behind other large ones");
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

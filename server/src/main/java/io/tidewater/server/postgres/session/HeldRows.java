@@ -1,10 +1,10 @@
 package io.tidewater.server.postgres.session;
 
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.Column;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
@@ -43,7 +43,9 @@ final class HeldRows implements AutoCloseable {
         BatchCheck.verify(batch, table.schemas());
         long paddedBytes = rows.sizeBytes();
         for (Column column : table.schema().columns()) {
-            int width = column.type().widthBytes() == 0 ? Integer.BYTES : column.type().widthBytes();
+            int width = column.type().widthBytes() == 0
+                    ? Integer.BYTES
+                    : column.type().widthBytes();
             paddedBytes += batch.indexOf(column.fieldId()) < 0 ? (long) width * batch.rowCount() : 0;
         }
         requireRoom(paddedBytes);
