@@ -23,6 +23,7 @@ public final class SavedVersion {
 
     private final VersionFile<Content> file;
     private long savedVersion;
+    private long savedFloorCount;
     private int unsavedManifests;
     private long dueMillis = Threads.nowMillis();
     private boolean deleted;
@@ -46,12 +47,13 @@ public final class SavedVersion {
 
     /**
      * Saves a version that is new, or more of whose manifests have arrived: a node that has just started hears of a
-     * version before it has them. Unless {@code now}, it does so only every few seconds.
+     * version before it has them. Unless {@code now}, it does so only every few seconds, or for a new retention floor, without which no read is answered.
      *
      * @return whether it has saved it
      */
     synchronized boolean save(KnownVersion known, boolean now) {
-        if (deleted || !(now || Threads.nowMillis() >= dueMillis)) {
+        long floorCount = known.root().table().floorCount();
+        if (deleted || !(now || floorCount != savedFloorCount || Threads.nowMillis() >= dueMillis)) {
             return false;
         }
         int missing = known.missingResidents().size();
