@@ -63,6 +63,7 @@ public final class SavedVersion {
         unsavedManifests = missing;
         dueMillis = Threads.nowMillis() + INTERVAL_MILLIS;
         savedVersion = known.version();
+        savedFloorCount = floorCount;
         file.write(new Content(known.root(), known.newsSince(0).entries(null, _ -> null)));
         return true;
     }
