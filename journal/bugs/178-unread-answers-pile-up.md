@@ -10,4 +10,4 @@
 
 **Cost.** A slow reader can be dropped early while others have filled the budget.
 
-**Test.** `StalledClientsTest.answersThatNobodyReadsStopTheRequestsBehindThem` and `everyBudgetComesBackWhereverAClientStops`.
+**Test.** `StalledClientsTest.answersThatNobodyReadsStopTheRequestsBehindThem` and `everyBudgetComesBackWhereverAClientStops`. My first version of the former sent 400 requests and passed on the old code too, which closed the connection for its depth of 128. It now sends 120.

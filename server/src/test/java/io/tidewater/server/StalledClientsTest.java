@@ -53,7 +53,7 @@ class StalledClientsTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of("node.stall_timeout", "2s"));
+        cluster = new InProcessCluster(directory, Map.of("node.stall_timeout", "4s"));
         cluster.sql(0, "CREATE TABLE notes (note TEXT) WITH (partitions = 1)");
         cluster.sql(0, "CREATE TABLE numbers (n INTEGER) WITH (partitions = 1)");
         cluster.write(0, "numbers", "", "{\"n\":1}".repeat(12)).ok();
@@ -114,7 +114,7 @@ class StalledClientsTest {
         Socket socket = send(
                 HTTP,
                 httpGet("/v1/tables/notes"),
-                repeated(400, httpGet("/console/uplot.js")),
+                repeated(120, httpGet("/console/uplot.js")),
                 httpPost("/v1/tables/behind/rows", "{\"n\":1}"));
 
         // Only a write finds out that the other end has closed, without reading.
