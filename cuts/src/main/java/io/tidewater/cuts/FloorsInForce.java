@@ -39,6 +39,15 @@ final class FloorsInForce {
                 .thenCompose(state -> under(state.table(tableId).definition(), limit));
     }
 
+    /** The same for a watermark, which must answer. It may lack the last floor, so whoever reads at it must check. */
+    CompletableFuture<Floors> orLastKnown(TableDefinition table, Deadline deadline) {
+        return of(table.id(), deadline)
+                .exceptionally(_ -> Optional.ofNullable(
+                                catalog.knownFloors(table.withFloors(table.floorCount(), false)))
+                        .or(() -> Optional.ofNullable(catalog.knownFloors(table.withFloors(0, false))))
+                        .orElse(Floors.NONE));
+    }
+
     private CompletableFuture<Floors> under(TableDefinition table, Deadline deadline) {
         if (table.timeFieldId() == TableDefinition.NO_FIELD) {
             return CompletableFuture.completedFuture(Floors.NONE);

@@ -15,9 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers one {@link TableProgress} from the leaders. It answers even while some of them do not. */
 final class ProgressCollector {
@@ -51,8 +49,8 @@ final class ProgressCollector {
             Deadline deadline) {
         ProgressCollector collector = new ProgressCollector(table);
         long tableId = table.definition().id();
-        CompletableFuture<Optional<Floors>> inForce = floors.of(tableId, deadline.atMostMillis(PATIENCE_MILLIS))
-                .handle((known, _) -> Optional.ofNullable(known));
+        CompletableFuture<Floors> inForce =
+                floors.orLastKnown(table.definition(), deadline.atMostMillis(PATIENCE_MILLIS));
         return memory.silence
                 .ask(
                         router,
@@ -67,7 +65,7 @@ final class ProgressCollector {
                                         Deadline.afterMillis(PATIENCE_MILLIS)),
                                 (nodeId, answer) -> answer.thenApply(figures ->
                                         collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
-                .thenCombine(inForce, (_, known) -> collector.finish(memory.silence, known.orElse(null)));
+                .thenCombine(inForce, (_, known) -> collector.finish(memory.silence, known));
     }
 
     private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {
@@ -90,7 +88,7 @@ final class ProgressCollector {
         return asked.stream().filter(partition -> !given.get(partition)).toList();
     }
 
-    private synchronized TableProgress finish(Silence silence, @Nullable Floors floors) {
+    private synchronized TableProgress finish(Silence silence, Floors floors) {
         finished = true;
         for (int partition = answered.nextClearBit(0);
                 partition < table.definition().partitionCount();

@@ -20,15 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Every stage of one table, as collected from its leaders.
  *
  * @param schemaVersion no row up to any figure has a later one
- * @param floors null if this node cannot tell them now. No stage has a token then
  * @param changeCounts by leader, what to pass to {@link Stages#awaitChange}
  */
 public record TableProgress(
-        TablePlacement table,
-        List<OfStage> stages,
-        int schemaVersion,
-        @Nullable Floors floors,
-        Map<String, Long> changeCounts) {
+        TablePlacement table, List<OfStage> stages, int schemaVersion, Floors floors, Map<String, Long> changeCounts) {
     /** A partition is named as behind once it lags by this much. */
     private static final int BEHIND_MILLIS = 1_000;
     /** Rows become durable in batches, so that stage lags by seconds when all is well. */
@@ -99,7 +94,7 @@ public record TableProgress(
     }
 
     private @Nullable Token token(OfStage stage) {
-        return floors == null || Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
+        return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
                 ? null
                 : Token.of(List.of(new Cut(table.definition().id(), stage.positions(), schemaVersion, floors)));
     }

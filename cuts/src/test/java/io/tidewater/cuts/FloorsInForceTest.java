@@ -42,6 +42,16 @@ class FloorsInForceTest {
         assertThatThrownBy(() -> floors(ENFORCED, cutOff(), cutOff())).hasMessageContaining("from the catalog");
     }
 
+    @Test
+    void aWatermarkHasFloorsEvenWhileNobodyAnswers() {
+        Cluster cluster =
+                answering(Cluster.class, Map.of("state", stateWith(DUE).join(), "refresh", cutOff()));
+        Catalog catalog = answering(Catalog.class, Map.of("knownFloors", FLOOR));
+
+        assertThat(new FloorsInForce(cluster, catalog).orLastKnown(DUE, Deadline.afterMillis(60_000)))
+                .isCompletedWithValue(FLOOR);
+    }
+
     /** The node's own catalog version is from before the floor. */
     private static Floors floors(
             TableDefinition heard, CompletableFuture<ClusterState> controller, CompletableFuture<TableVersion> store) {

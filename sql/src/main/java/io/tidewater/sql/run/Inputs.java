@@ -162,7 +162,7 @@ final class Inputs {
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
     Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
-        if (!query.request().at().isEmpty()) {
+        if (!query.request().at().isEmpty() || query.request().follow() != null) {
             requireUnexpired(read, pruned);
         }
         return () -> {
