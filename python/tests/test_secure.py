@@ -137,7 +137,7 @@ def test_the_native_client_loads_a_file_by_url(secure, table, tmp_path):
 
     assert "TLS failed" in subprocess.run(load, capture_output=True, text=True).stderr
     for _ in range(2):
-        subprocess.run([*load, "--ca-file", secure.ca_file], check=True)
+        subprocess.run([*load, "--ca-file", secure.ca_file, "--level", "durable"], check=True)
 
     with secure.client(secure.new_key("analyst", "--read", "*")) as client:
         assert client.query(f"FROM {table} ORDER BY id").to_dicts() == [{"id": 1}, {"id": 2}]

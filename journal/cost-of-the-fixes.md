@@ -1,0 +1,21 @@
+# What the fixes of 0.4.0 cost
+
+Release 0.3.0 (`d5ec5152`) and `a8d670e2`, which had most of the fixes, ran alternately three times on an otherwise idle virtual machine with 32 AMD EPYC cores:
+
+```sh
+bench/measure halyard:10,halyard-burst:25 --warmup 10 --set node.real_time=false
+```
+
+| Measure, in the order of the runs | 0.3.0 | With the fixes |
+|---|---|---|
+| `halyard`, thousands of rows for each server CPU-second | 145, 194, 191 | 160, 178, 186 |
+| Write-to-answer p99, ms | 141, 33, 32 | 35, 32, 34 |
+| `halyard-burst`, thousands of rows for each server CPU-second | 392, 459, 452 | 325, 416, 404 |
+| Write-to-answer p99, ms | 61, 45, 40 | 239, 47, 53 |
+| Raw aggregate p99, ms | 119, 88, 67 | 211, 145, 192 |
+| View read p99, ms | 38, 30, 23 | 335, 26, 29 |
+
+Every run held its rate, and no answer was wrong or unchecked. In the first pair the host was busy: the machine's cores waited 40 and 74 s for it, against 3 or 4 s later.
+
+So the burst takes about 12% more CPU for a row, and its raw aggregates' tail is about twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
+is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.
