@@ -11,9 +11,12 @@ controller and the store, every partition had its quorum, and all nodes stayed `
 fails it probes through three other nodes. Calls then go through the first that answered, until a direct probe works again. Each call still travels once, so
 outcomes keep their meaning. Seals, definitions, catalog news, the manifests of views and indexes, and forwarded writes and status calls are marked.
 
+That was not enough for a `durable` write that entered at one end of the link: it was forwarded, and then waited for its leader by the fan-out. A variant of the tester's script
+showed that after the first fix had landed. A wait whose leader cannot be reached is now asked again by a marked method.
+
 Moving the committer was the other way. But the controller hears only of cuts between replica peers, and it would not have helped forwarded writes.
 
-**Cost.** One probe a second for each pair of nodes with slow or rare calls, and a second hop during a cut. Two new methods between nodes. A call that
-is under way when the link breaks still fails, after about 4 s or at its timeout. Queries take no detours: one that enters at one end of the link and needs a partition led by the other still fails and names it.
+**Cost.** One probe a second for each pair of nodes with slow or rare calls, and a second hop during a cut. Three new methods between nodes. A call that
+is under way when the link breaks still fails, after about 4 s or at its timeout. Queries and watermarks take no detours: a query that enters at one end of the link and needs a partition led by the other still fails and names it.
 
-**Tests.** `BrokenLinkTest` in `lake` timed out without the mark on seals. `DetoursTest` covers refusals, the sender's name and the way back.
+**Tests.** `BrokenLinkTest` in `lake` timed out without the mark on seals. `DetoursTest` covers refusals, the sender's name and the way back, and `WaitAroundTest` the waits; those two were not run without the fix.

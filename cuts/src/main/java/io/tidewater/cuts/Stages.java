@@ -16,6 +16,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
@@ -41,6 +42,7 @@ public final class Stages implements Cuts {
     /** How long a leader that has just given its figures gets to say whether a token has survived. */
     private static final long CHECK_MILLIS = 2_000;
 
+    private final Peers peers;
     private final Fanout fanout;
     private final Cluster cluster;
     private final Tables tables;
@@ -58,7 +60,8 @@ public final class Stages implements Cuts {
             LeaderRouter router,
             StageSources sources,
             ScheduledExecutorService timer) {
-        this.fanout = node.peers().fanout();
+        this.peers = node.peers();
+        this.fanout = peers.fanout();
         this.cluster = cluster;
         this.tables = tables;
         this.router = router;
@@ -81,6 +84,9 @@ public final class Stages implements Cuts {
                 StageProtocol.AWAIT,
                 (wait, marks, _) -> waits.awaitServed(
                         wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
+        peers.serve(
+                StageProtocol.AWAIT_ALONE,
+                (lone, _) -> waits.awaitServed(lone.terms().tableId(), lone.marks(), lone.terms().stage(), Deadline.afterMillis(lone.terms().timeoutMillis())));
         fanout.serve(
                 StageProtocol.CUT,
                 (tableId, after, _) -> waits.await(
@@ -242,8 +248,8 @@ public final class Stages implements Cuts {
             TableDefinition table, List<Token.Mark> marks, String stageName, Deadline deadline) {
         Stage stage = stageOf(table, stageName);
         // A view that is dropped meanwhile ends the wait.
-        Round<Token.Mark> round = StageProtocol.awaiting(
-                fanout,
+        Round<Token.Mark> round = StageProtocol.awaitingAnyWay(
+                peers,
                 table.id(),
                 () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
                 deadline);

@@ -4,9 +4,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,13 +23,18 @@ public final class Workers implements AutoCloseable {
 
     private static final int MAX_WAITING_BODIES = 4_096;
 
+    private final Semaphore places = new Semaphore(MAX_STATEMENTS);
     private final ThreadPoolExecutor statements;
+
+    /** Starting a thread waits until it has run. On saturated cores that is long, and writes need the carriers meanwhile. */
+    private final ThreadPoolExecutor starters;
+
     private final ThreadPoolExecutor decoders;
 
     public Workers(int cores) {
         statements = new ThreadPoolExecutor(
                 0,
-                MAX_STATEMENTS,
+                Integer.MAX_VALUE,
                 60,
                 TimeUnit.SECONDS,
                 new SynchronousQueue<>(),
@@ -36,11 +44,19 @@ public final class Workers implements AutoCloseable {
                         .stackSize(8 << 20)
                         .daemon()
                         .factory(),
+                // The node is closing, and the statement's caller still waits for its failure.
+                (statement, _) -> statement.run());
+        starters = new ThreadPoolExecutor(
+                cores,
+                cores,
+                60,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_STATEMENTS),
+                Thread.ofPlatform().name("starter-", 1).daemon().factory(),
                 (_, _) -> {
-                    throw refusal("statements")
-                            .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
-                            .toException();
+                    throw tooManyStatements();
                 });
+        starters.allowCoreThreadTimeOut(true);
         decoders = new ThreadPoolExecutor(
                 cores,
                 cores,
@@ -55,7 +71,7 @@ public final class Workers implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> query(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, statements);
+        return CompletableFuture.supplyAsync(work, this::runStatement);
     }
 
     /** The same for a virtual thread, which waits for it. */
@@ -65,7 +81,7 @@ public final class Workers implements AutoCloseable {
 
     /** It throws OVERLOADED when all of its threads are busy. */
     public Executor statements() {
-        return statements;
+        return this::runStatement;
     }
 
     public Executor decoders() {
@@ -74,8 +90,32 @@ public final class Workers implements AutoCloseable {
 
     @Override
     public void close() {
+        starters.shutdown();
         statements.shutdownNow();
         decoders.shutdown();
+    }
+
+    private void runStatement(Runnable statement) {
+        if (!places.tryAcquire()) {
+            throw tooManyStatements();
+        }
+        Runnable counted = () -> {
+            try {
+                statement.run();
+            } finally {
+                places.release();
+            }
+        };
+        boolean takenByIdleThread = statements.getQueue().offer(counted);
+        if (!takenByIdleThread) {
+            starters.execute(() -> statements.execute(counted));
+        }
+    }
+
+    private static TidewaterException tooManyStatements() {
+        return refusal("statements")
+                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
+                .toException();
     }
 
     private static Problem refusal(String what) {
