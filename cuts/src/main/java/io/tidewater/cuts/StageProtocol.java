@@ -120,13 +120,19 @@ final class StageProtocol {
     /** The same, and then once more by a detour for each leader that was not reached. */
     static Round<Token.Mark> awaitingAnyWay(Peers peers, long tableId, Supplier<Stage> stage, Deadline deadline) {
         Round<Token.Mark> direct = awaiting(peers.fanout(), tableId, stage, deadline);
-        return marks -> Round.each(direct.ask(marks), (leader, rest) -> rest.exceptionallyCompose(failure -> {
-            if (TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE || deadline.hasPassed()) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            Await terms = new Await(tableId, stage.get(), deadline.remainingMillis());
-            return peers.call(leader, AWAIT_ALONE, new LoneAwait(terms, marks.getOrDefault(leader, List.of())), terms.timeoutMillis());
-        }));
+        return marks -> Round.each(
+                direct.ask(marks),
+                (leader, rest) -> rest.exceptionallyCompose(failure -> {
+                    if (TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE || deadline.hasPassed()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    Await terms = new Await(tableId, stage.get(), deadline.remainingMillis());
+                    return peers.call(
+                            leader,
+                            AWAIT_ALONE,
+                            new LoneAwait(terms, marks.getOrDefault(leader, List.of())),
+                            terms.timeoutMillis());
+                }));
     }
 
     private StageProtocol() {}

@@ -86,7 +86,11 @@ public final class Stages implements Cuts {
                         wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
         peers.serve(
                 StageProtocol.AWAIT_ALONE,
-                (lone, _) -> waits.awaitServed(lone.terms().tableId(), lone.marks(), lone.terms().stage(), Deadline.afterMillis(lone.terms().timeoutMillis())));
+                (lone, _) -> waits.awaitServed(
+                        lone.terms().tableId(),
+                        lone.marks(),
+                        lone.terms().stage(),
+                        Deadline.afterMillis(lone.terms().timeoutMillis())));
         fanout.serve(
                 StageProtocol.CUT,
                 (tableId, after, _) -> waits.await(
