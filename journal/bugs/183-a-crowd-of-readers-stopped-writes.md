@@ -11,10 +11,10 @@ It also begins every statement of a turn before it runs any task, so a write and
 the rest of its statements are refused unread, with a hint (`Turns`). That needs no privileges. Threads for statements are also no longer started by carriers, ten of which
 a thread dump showed waiting for new threads to run.
 
-**What is left.** Of six runs of the tester's load with these changes or some of them, on a machine with a load average of 60 to 200, four held. In the others 1 of 395 and 3 of 603 writes
-got nothing in 25 s, and the slowest write of a run that held took 16 to 24 s. A dump showed the thread of HTTP waiting for a class loader's lock, probably held by an ordinary thread that
+**What is left.** Of seven runs of the tester's load with these changes or some of them, on a machine with a load average of 60 to 200, five held. In the others 1 of 395 and 3 of 603 writes
+got nothing in 25 s, and where I noted it, the slowest write of a run that held took 16 to 24 s. A dump showed the thread of HTTP waiting for a class loader's lock, probably held by an ordinary thread that
 the favoured ones starve. Letting new carriers inherit the niceness made no difference in one run, and was dropped. With the compiler at a niceness of -3, the slowest write of one run took 17 s. That is too little to
-undo [what was measured for cold nodes](../small-machines.md), so it was dropped too. Those two runs are among the six.
+undo [what was measured for cold nodes](../small-machines.md), so it was dropped too. Those two runs are among the seven.
 
 Lowering the priority of queries' threads would need none either. I did not try it, since on a shared machine every other program would then starve them.
 
