@@ -20,6 +20,7 @@ import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -213,6 +214,53 @@ class IdentityTest extends ClusterFixture {
                     "it has asked the store again",
                     () -> end.hasPassed() || old.cluster().holdsLease());
             assertThat(old.cluster().holdsLease()).isFalse();
+        }
+    }
+
+    /** A known issue: the revocation should wait for the old run, but a new one at its address passes for its end. */
+    @Test
+    void expectedFailureOfARevocationWhileARunLivesOnWithoutItsAddress() {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.cluster("n4").refresh(soon()));
+        get(nodes.part("n4").putCredential("key", "hash", soon()));
+        await("n4 has the key", () -> nodes.part("n4").credentials().containsKey("key"));
+        try (ControlPart old = nodes.takeAddressOf("n4")) {
+            nodes.start("n4");
+            get(nodes.cluster("n4").refresh(soon()));
+
+            // On a starved machine one revocation can outlast the lease by itself.
+            await("the old run serves a revoked key", Deadline.afterMillis(120_000), () -> {
+                get(nodes.part("n1").putCredential("key", "hash", soon()));
+                await("the store renews its lease", () -> old.cluster().holdsLease());
+                get(nodes.part("n1").removeCredential("key", soon()));
+                return old.cluster().holdsLease();
+            });
+            assertThat(old.credentials()).containsKey("key");
+        }
+    }
+
+    /** A known issue: the copy should wait for an operator, but the store has not heard that the voters have moved. */
+    @Test
+    void expectedFailureOfACopyWhereTheVotersRanBeforeTheyMovedInAnOutage() throws IOException {
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        Path elsewhere = Files.createDirectory(root.resolve("moved"));
+        for (String id : VOTERS) {
+            Files.move(root.resolve(id), elsewhere.resolve(id));
+        }
+        nodes.logs.clear();
+        try (TestCluster moved = new TestCluster(elsewhere, nodes.store)) {
+            moved.machine = "second";
+            moved.cutFromStore.addAll(VOTERS);
+            moved.start(VOTERS);
+            moved.awaitLeaders();
+
+            nodes.start(VOTERS);
+
+            assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(2);
+            assertThat(moved.awaitLeaders().incarnation()).isEqualTo(1);
         }
     }
 

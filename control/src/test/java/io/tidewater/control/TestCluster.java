@@ -124,9 +124,14 @@ final class TestCluster implements AutoCloseable {
 
     /** The node goes on with the store alone, and its caller closes it. Its ID next starts on another port. */
     ControlPart cutOff(String id) {
+        ports.remove(id);
+        return takeAddressOf(id);
+    }
+
+    /** Like {@link #cutOff}, but its ID next starts on the same port. */
+    ControlPart takeAddressOf(String id) {
         Running node = running.remove(id);
         node.node().close();
-        ports.remove(id);
         return node.part();
     }
 

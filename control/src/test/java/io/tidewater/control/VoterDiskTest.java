@@ -7,6 +7,7 @@ import static io.tidewater.spi.testing.Waiting.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.spi.cluster.Assignment;
@@ -15,12 +16,15 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +201,24 @@ class VoterDiskTest extends ClusterFixture {
         nodes.create(NOTES);
     }
 
+    /** A known issue: two voters should be a quorum, but nothing mends a list that an earlier release has committed. */
+    @Test
+    void expectedFailureOfAVoterThatTheLogHasAlreadyExpelled() throws IOException {
+        startWithTable();
+        nodes.killAll();
+        for (String voter : VOTERS) {
+            for (Path segment : raftFiles(voter, "log_.*")) {
+                renameInLists(segment, "n3", "n7");
+            }
+        }
+        nodes.start(VOTERS);
+        assertThat(nodes.current().tables()).containsOnlyKeys(11L);
+
+        nodes.kill("n2");
+
+        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(5_000)), ErrorCode.UNAVAILABLE, "");
+    }
+
     @Test
     void aLeaderSendsNoDamagedSnapshot() throws IOException {
         String rebuilt = rebuildAFollowerFromASnapshot(true);
@@ -288,6 +310,24 @@ class VoterDiskTest extends ClusterFixture {
         get(nodes.cluster(emptied).refresh(soon()));
         nodes.awaitVoting(emptied);
         return emptied;
+    }
+
+    /** After a segment's header of 8 bytes, each entry has its length before it and a checksum of both after it. */
+    private static void renameInLists(Path segment, String voter, String wrong) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment);
+        for (int start = 8; start < bytes.length && bytes[start] != 0; ) {
+            CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+            boolean isList = LogEntryProto.parseFrom(in.readByteArray()).hasConfigurationEntry();
+            int length = in.getTotalBytesRead();
+            if (isList) {
+                byte[] entry = new String(bytes, start, length, ISO_8859_1)
+                        .replace(voter, wrong)
+                        .getBytes(ISO_8859_1);
+                ByteBuffer.wrap(bytes).position(start).put(entry).putInt(Checksums.crc32c(entry));
+            }
+            start += length + Integer.BYTES;
+        }
+        Files.write(segment, bytes);
     }
 
     private void awaitTrouble(List<String> voters, String text) {

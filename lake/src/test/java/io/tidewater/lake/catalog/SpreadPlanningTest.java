@@ -2,6 +2,7 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -32,6 +33,21 @@ class SpreadPlanningTest {
         }
     }
 
+    /** One plan cannot make a node busy, so a living one is stood in for only after 5 s, as on a starved machine. */
+    private static int planAndCountStandIns(LakeCluster cluster, int node, List<String> expected) {
+        TableVersion pinned = cluster.pinCurrent(node);
+        Deadline patience = Deadline.afterMillis(4_900);
+        List<String> planned = plan(pinned);
+        boolean mayHaveTimedOut = patience.hasPassed();
+
+        assertThat(planned).isEqualTo(expected);
+        int stoodIn = (int) cluster.node(node).metric("lake_unanswered_prunes_total");
+        if (!mayHaveTimedOut) {
+            assertThat(stoodIn).isZero();
+        }
+        return stoodIn;
+    }
+
     private static LoneTable onceSettled(LakeCluster cluster) {
         cluster.awaitDurable();
         // The made-up files are in no log.
@@ -49,12 +65,7 @@ class SpreadPlanningTest {
 
             Queue<String> reads = new ConcurrentLinkedQueue<>();
             cluster.store.beforeGet = reads::add;
-            assertThat(plan(cluster.pinCurrent(0))).isEqualTo(expected);
-            assertThat(plan(cluster.pinCurrent(1))).isEqualTo(expected);
-            // A node that is busy, or takes over 5 s on a starved machine, is stood in for too.
-            int stoodIn = (int) cluster.nodes().stream()
-                    .mapToDouble(node -> node.metric("lake_unanswered_prunes_total"))
-                    .sum();
+            int stoodIn = planAndCountStandIns(cluster, 0, expected) + planAndCountStandIns(cluster, 1, expected);
             assertThat(stoodIn).isLessThan(2 * (DAYS - 2));
             assertThat(reads).filteredOn(key -> key.endsWith(".avro")).hasSizeBetween(DAYS - 2, DAYS - 2 + stoodIn);
 

@@ -1,0 +1,60 @@
+package io.tidewater.control.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.Tables;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Known issues: clusters that came from one backup should share no number, but only a clock and a gap keep them apart. */
+class RestoredNumbersTest {
+    private static final Instant TAKEN_AT = Instant.parse("2027-01-01T00:00:00Z");
+    private static final TableDefinition TABLE = Tables.table(11, "readings", 1);
+    private static final ClusterRecord BACKUP = ClusterRecord.of(new ControlState(
+            new ClusterState(1, 1, Map.of(), Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n1", 1))),
+            List.of(),
+            Map.of(),
+            Ledger.EMPTY));
+
+    @Test
+    void expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart() {
+        Schema once = schemaOf(restoredAfter(0));
+        Schema twice = schemaOf(restoredAfter(1_000));
+
+        assertThat(twice.version()).isGreaterThan(once.version());
+        assertThat(twice.lastFieldId()).isEqualTo(once.lastFieldId());
+    }
+
+    @Test
+    void expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup() {
+        int lastSinceBackup = TABLE.schema().lastFieldId() + 1_001;
+
+        assertThat(schemaOf(restoredAfter(0)).lastFieldId() + 1).isEqualTo(lastSinceBackup);
+    }
+
+    /** A cluster's epochs start just above the ceiling of the record that it starts from. */
+    @Test
+    void expectedFailureOfTheEpochsOfARestoreThatMeetsAnEarlierOnesLeap() {
+        ClusterRecord first = restoredAfter(0);
+        ClusterRecord beforeLosingItsDisks = first.leap(first.incarnation() + 1);
+
+        assertThat(restoredAfter(ClusterRecord.EPOCH_HEADROOM).epochCeiling())
+                .isEqualTo(beforeLosingItsDisks.epochCeiling());
+    }
+
+    private static ClusterRecord restoredAfter(int seconds) {
+        return BACKUP.planted(1 + seconds, TAKEN_AT).takenUpAt(TAKEN_AT.plusSeconds(seconds));
+    }
+
+    private static Schema schemaOf(ClusterRecord record) {
+        return record.tables().getFirst().schema();
+    }
+}
