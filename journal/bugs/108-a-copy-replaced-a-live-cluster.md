@@ -21,3 +21,5 @@ from a store that an earlier release last wrote. The record and the controller's
 **What is left.** Places reach the record through the store. If most voters move during an outage, and a copy starts at their old places before it ends, the proof is out of date.
 
 **Tests.** `RestoreTest.votersOnAnotherMachineWaitForAnOperatorAndThenThatMachineIsTheirs`. `RestoreSimulationTest` now draws places, and has a planted bug for the proof.
+
+**Expected to fail**, for what is left: `IdentityTest.expectedFailureOfACopyWhereTheVotersRanBeforeTheyMovedInAnOutage`.

@@ -18,3 +18,5 @@ their epochs only by coincidence.
 **Cost.** Positions in a cluster that came from a backup are above 2^53, so a reader that parses JSON numbers as doubles rounds them. Tokens are text, and are not affected.
 
 **Test.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `RestoreSimulationTest.backupsAndMissingObjectsLoseNoRowAndReuseNoName`.
+
+**Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheEpochsOfARestoreThatMeetsAnEarlierOnesLeap`.

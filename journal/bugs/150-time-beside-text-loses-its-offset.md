@@ -20,3 +20,5 @@ a cast, also in an array.
 
 **Test.** `ParameterValuesTest.anOffsetHoldsWhereverTheTimeStands`, `anOffsetHoldsInEverySpellingOfATime` and
 `arraysOfTimesAreInsertedByTheirColumnsTypes`. They fail without the fix.
+
+**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfATimeWithAZonesName`.

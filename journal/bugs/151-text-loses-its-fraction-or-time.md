@@ -19,3 +19,5 @@ where DuckDB cannot choose an overload for a string, while an INTEGER worked.
 would be.
 
 **Test.** `ParameterValuesTest.aFractionHoldsWhereverItStands` and `aTimeIsNotCutToTheDateThatItIsComparedWith`. They fail without the fix.
+
+**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfAFractionThatASubqueryPassesToUsing`.

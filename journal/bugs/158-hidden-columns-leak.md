@@ -17,3 +17,5 @@ of a star.
 **Cost.** Those refusals. A whole row still shows them if the table's alias is also the name of some column or alias.
 
 **Test.** `NamesTest.hiddenColumnsStayHidden` and `hiddenColumnsThatCannotStayHiddenAreRefused`. They fail without the fix.
+
+**Expected to fail**, for what is left: `NamesTest.expectedFailureOfAWholeRowWhoseTablesAliasIsAlsoAColumns`.

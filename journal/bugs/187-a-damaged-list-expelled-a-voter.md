@@ -14,3 +14,5 @@ a changed `cluster.voters` change the quorum with no joint step. So the folder h
 **Not done.** A cluster whose log already holds a wrong list is not mended.
 
 **Tests.** `VoterDiskTest.aFlippedBitInOneVotersListExpelsNobody` and `aVoterDoesNotTakeOtherVotersFromItsSettings`.
+
+**Expected to fail**, for what is left: `VoterDiskTest.expectedFailureOfAVoterThatTheLogHasAlreadyExpelled`.

@@ -12,3 +12,5 @@ report: a user's column called `_tidewater_dropped_3` could clash with a dropped
 **Cost.** Files of earlier releases keep the dot until they are merged, and pyiceberg still fails on those. They are not searched for.
 
 **Tests.** `TableFilesTest.namesInAFileHaveNoDotAndAreUnique`.
+
+**Expected to fail**, for what is left: `test_iceberg.py::test_expected_failure_of_a_filter_on_a_dotted_column_in_an_old_file`.

@@ -15,3 +15,5 @@ The sides of such a set operation keep their form. Two tables under one alias an
 JSON's null in a bare VALUES.
 
 **Test.** `NamesTest.aNameThatOthersHaveToo` and `jsonsNullIsInsertedAsNull`. They fail without the fix.
+
+**Expected to fail**, for what is left: `NamesTest.expectedFailureOfValidStatementsThatAreRefused`.

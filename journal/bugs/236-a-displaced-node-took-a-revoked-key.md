@@ -14,3 +14,5 @@ names it, and the record renews no lease of such a run. Until a lease's time aft
 **What is left.** A new run at the same address is taken for proof that the old one has ended. That is false if the address has moved to another machine while the old one lives.
 
 **Test.** `IdentityTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain`.
+
+**Expected to fail**, for what is left: `IdentityTest.expectedFailureOfARevocationWhileARunLivesOnWithoutItsAddress`.

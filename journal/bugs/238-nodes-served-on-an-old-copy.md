@@ -17,3 +17,5 @@ The first guard is not used at every start. It would cost each node a GET for ea
 **What is left.** Under the second guard the partition still takes replicated rows until its backlog is full, as in an outage of the store.
 
 **Test.** `HandoffTest.aStoreThatHasGoneBackIsNoticedByTheFolderAndByTheLog`.
+
+**Expected to fail**, for what is left: `OldStoreTest.expectedFailureOfAWriteToAPartitionWhoseStoreHasGoneBack`.

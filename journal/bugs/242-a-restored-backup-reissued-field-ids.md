@@ -20,3 +20,5 @@ new columns collide about once in 1,000 for each column added.
 A batch that is written over HTTP is copied once more, to carry its long version.
 
 **Tests.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
+
+**Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart`, `expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup`.

@@ -11,3 +11,5 @@
 **Cost.** Structs, maps and correlated subqueries can still have either sign.
 
 **Test.** `NamesTest.zerosHaveNoSignInListsOrOnASideOfAUnion`. It fails without the fix.
+
+**Expected to fail**, for what is left: `NamesTest.expectedFailureOfZerosInStructsMapsAndCorrelatedSubqueries`.

@@ -204,6 +204,47 @@ class NamesTest {
         }
     }
 
+    /** A known issue: these should be 0.0 too, since which of two equal zeros is kept depends on where the rows lie. */
+    @Test
+    void expectedFailureOfZerosInStructsMapsAndCorrelatedSubqueries() {
+        rows("CREATE TABLE signed (k INTEGER, x DOUBLE)");
+        rows("INSERT INTO signed VALUES (1, '-0.0')");
+        for (String sql : List.of(
+                "SELECT s.x FROM (SELECT DISTINCT {'x': x} AS s FROM signed)",
+                "SELECT m['x'] FROM (SELECT DISTINCT MAP {'x': x} AS m FROM signed)",
+                "SELECT (SELECT min(x) FROM signed i WHERE i.k = o.k) FROM signed o")) {
+            assertThat(rows(sql)).as(sql).isEqualTo("[[-0.0]]");
+        }
+    }
+
+    /** A known issue: the row should have only the table's own columns, as it does under any other alias. */
+    @Test
+    void expectedFailureOfAWholeRowWhoseTablesAliasIsAlsoAColumns() {
+        String sql = "SELECT to_json(r)::TEXT AS %s FROM tariffs r ORDER BY _position LIMIT 1";
+
+        assertThat(rows(sql.formatted("x"))).doesNotContain("_position");
+        assertThat(rows(sql.formatted("r"))).contains("_position");
+    }
+
+    /** A known issue: these should be taken, as DuckDB takes them. */
+    @Test
+    void expectedFailureOfValidStatementsThatAreRefused() throws SQLException {
+        both("CREATE TABLE amps (a INTEGER)");
+        Map<String, String> refusals = Map.of(
+                "FROM tariffs t(price)", "duplicate column name",
+                "INSERT INTO amps VALUES ('null'::JSON)", "not a valid INTEGER");
+        for (Map.Entry<String, String> refusal : refusals.entrySet()) {
+            plain.execute(refusal.getKey());
+            assertThatThrownBy(() -> rows(refusal.getKey())).hasMessageContaining(refusal.getValue());
+        }
+
+        String any = "SELECT count(*) FROM tariffs WHERE region == ANY(%s)";
+        plain.execute(any.formatted("[1, 2]"));
+        assertThat(cluster.post(0, "/v1/sql", Map.of("sql", any.formatted("$1"), "params", List.of(List.of(1, 2))))
+                        .text())
+                .contains("syntax error");
+    }
+
     private static void assertSame(String sql, String plainSql) throws SQLException {
         assertThat(Answer.of(client.query(sql)).differenceFrom(plain.query(plainSql), false))
                 .as(sql)

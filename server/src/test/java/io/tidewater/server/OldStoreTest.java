@@ -36,7 +36,9 @@ class OldStoreTest {
             Map<String, byte[]> old = new HashMap<>();
             for (ObjectStore.Entry entry : store.list("", "", soon())) {
                 if (entry.key().endsWith("/pointer")) {
-                    old.put(entry.key(), store.get(entry.key(), soon()).orElseThrow().bytes());
+                    old.put(
+                            entry.key(),
+                            store.get(entry.key(), soon()).orElseThrow().bytes());
                 }
             }
             write(cluster, "durable");

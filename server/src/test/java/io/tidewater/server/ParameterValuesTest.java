@@ -109,6 +109,20 @@ class ParameterValuesTest {
         }
     }
 
+    /** A known issue: 499.6 should not join with 500. */
+    @Test
+    void expectedFailureOfAFractionThatASubqueryPassesToUsing() {
+        assertThat(rows("SELECT count(*) FROM t JOIN (SELECT $1 AS wh) USING (wh)", "499.6"))
+                .isEqualTo("[[1]]");
+    }
+
+    /** A known issue: noon in Berlin should not equal noon in UTC. */
+    @Test
+    void expectedFailureOfATimeWithAZonesName() {
+        assertThat(rows("SELECT count(*) FROM t WHERE ts = $1", "2026-03-01 12:00:00 Europe/Berlin"))
+                .isEqualTo("[[1]]");
+    }
+
     @Test
     void anArrayAfterInActsAsAList() {
         Map.of("wh NOT IN $1", "[[1]]", "wh IN $1", "[[0]]", "wh <> ALL($1)", "[[0]]", "7 IN $1[2:]", "[[1]]")

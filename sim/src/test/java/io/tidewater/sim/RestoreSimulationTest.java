@@ -5,7 +5,7 @@ import org.junit.jupiter.api.Test;
 class RestoreSimulationTest {
     @Test
     void survivorsAndSecondClustersLoseNoRow() {
-        RestoreSimulation.SEEDS.runFromProperties(30);
+        RestoreSimulation.SEEDS.runFromProperties(60);
     }
 
     @Test
