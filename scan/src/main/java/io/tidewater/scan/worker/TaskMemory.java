@@ -63,6 +63,7 @@ final class TaskMemory implements AutoCloseable {
         return TASK_BYTES + (largestBytes <= USUAL_BYTES ? 0 : COPIES * USUAL_BYTES * (largestBytes / USUAL_BYTES + 1));
     }
 
+    /** The task may wait for memory again afterwards. */
     @Override
     public void close() {
         heldBytes = 0;
@@ -72,5 +73,7 @@ final class TaskMemory implements AutoCloseable {
         if (ofNode != null) {
             ofNode.close();
         }
+        ofPart = null;
+        ofNode = null;
     }
 }

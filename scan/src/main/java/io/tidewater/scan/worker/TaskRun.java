@@ -233,7 +233,7 @@ final class TaskRun {
         return kept == null ? ranges : kept.sendHot(ranges);
     }
 
-    /** Returns the part that the log does not have. */
+    /** Returns the part that the log does not have. Like {@link #readFiles}, it ends holding no memory: a wait for the store may follow. */
     private PositionRanges readLog(PositionRanges wanted) {
         if (wanted.isEmpty()) {
             return wanted;
@@ -258,6 +258,7 @@ final class TaskRun {
             finishPicking();
         }
         exchange.bePatientFor(Long.MAX_VALUE);
+        memory.close();
         return unread;
     }
 
@@ -317,6 +318,8 @@ final class TaskRun {
             long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
             long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
             return new Tier(fragments, begun, bytes, files.fetchedBytes(), rows, microsSince(startNanos));
+        } finally {
+            memory.close();
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.scan.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -39,5 +40,26 @@ class ScanMemoryTest extends ScanFixture {
         taken.forEach(MemoryPool.Reservation::close);
         assertThat(sorted(waiting)).isEqualTo(expected(table.cut(), null));
         await(() -> pools.stream().allMatch(pool -> pool.reservedBytes() == 0));
+    }
+
+    /** The store may take seconds, and scans of recent rows need that memory meanwhile. */
+    @Test
+    void aTaskHoldsNoMemoryWhileItOpensFiles() {
+        write(20, 100);
+        IDS.forEach(table::seal);
+        write(40, 3_000);
+        Deadline patience = Deadline.afterMillis(30_000);
+        AtomicInteger opened = new AtomicInteger();
+        for (FakeNode node : nodes) {
+            node.cache.beforeOpen = () -> {
+                opened.incrementAndGet();
+                await(() -> node.network.context().memory().reservedBytes() == 0 || patience.hasPassed());
+            };
+        }
+
+        scan(all(table.cut(), "SELECT count(*) FROM r")).drain();
+
+        assertThat(opened).hasPositiveValue();
+        assertThat(patience.hasPassed()).isFalse();
     }
 }
