@@ -20,18 +20,20 @@ def test_the_named_levels_of_an_index_are_written(client, table):
     assert [tuple(row.values()) for row in rows.to_dicts()] == [(7, "2027-01-05", wh) for wh in (3, 1, 2)]
 
 
-def test_bytes_and_text_go_by_their_column(client, table):
-    client.query(f"CREATE TABLE {table} (note TEXT)")
+def test_bytes_and_text_are_never_taken_for_each_other(client, table):
+    client.query(f"CREATE TABLE {table} (frame TEXT, note BLOB)")
     producer = client.producer(table)
-    client.query(f"ALTER TABLE {table} ADD COLUMN frame BLOB")
+    for old, new in [("frame", "spare"), ("note", "frame"), ("spare", "note")]:
+        client.query(f"ALTER TABLE {table} RENAME COLUMN {old} TO {new}")
 
-    for wrong in ({"note": b"\xff"}, {"frame": "68AA10FF"}):
+    for wrong in ([{"note": b"open"}], [{"frame": "68AA10FF"}], [{"frame": b"1"}, {"Frame": "68AA10FF"}]):
         with pytest.raises(TidewaterError) as refusal:
-            producer.write([wrong])
+            producer.write(wrong)
         assert (refusal.value.code, refusal.value.outcome) == ("INVALID_ROW", "not_written")
-    ack = producer.write([{"note": b"breaker open", "Frame": b"\xff\x00"}])
+    ack = producer.write([{"note": "breaker open", "Frame": b"MTR00042"}, {"frame": None}])
 
-    assert client.query(f"FROM {table}", after=ack).to_dicts() == [{"note": "breaker open", "frame": b"\xff\x00"}]
+    rows = client.query(f"FROM {table} ORDER BY _position", after=ack).to_dicts()
+    assert rows == [{"note": "breaker open", "frame": b"MTR00042"}, {"note": None, "frame": None}]
 
 
 def test_a_numpy_time_stays_a_time(client, table):

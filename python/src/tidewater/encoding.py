@@ -3,10 +3,9 @@
 import base64
 import datetime
 import decimal
-import functools
 import json
 import uuid
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import pyarrow
@@ -19,12 +18,16 @@ if TYPE_CHECKING:
 Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Table | pyarrow.RecordBatch"
 Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
+_BYTES = (bytes, bytearray, memoryview)
+
 
 def _plain(value: object) -> object:
     if isinstance(value, datetime.date):
         return value.isoformat()
     if isinstance(value, decimal.Decimal | uuid.UUID):
         return str(value)
+    if isinstance(value, _BYTES):
+        return base64.b64encode(value).decode()
     if getattr(getattr(value, "dtype", None), "kind", "") == "M":  # NumPy's times, whose item() may be a number
         return str(value)
     if hasattr(value, "item"):  # NumPy's scalars
@@ -38,7 +41,7 @@ def to_json(value: object) -> bytes:
 
 def to_parameter(value: object) -> str:
     """The JSON of a value as SQL reads it, which may differ from how a write does."""
-    if isinstance(value, bytes | bytearray | memoryview):
+    if isinstance(value, _BYTES):
         value = "".join(f"\\x{byte:02X}" for byte in bytes(value))
     elif isinstance(value, decimal.Decimal) and value.is_finite():
         return format(value, "f")  # A number with every digit, which json.dumps cannot write.
@@ -61,31 +64,22 @@ def to_sequence(rows: Rows) -> Sliceable:
     return [rows] if isinstance(rows, Mapping) else list(rows)
 
 
-def _for_column(name: str, value: object, kind: str | None) -> object:
-    """JSON has only strings, and a node reads them as base64 for a BLOB and as text for all else."""
-    if isinstance(value, bytes | bytearray | memoryview):
-        if kind == "BLOB":
-            return base64.b64encode(value).decode()
-        try:
-            return str(value, "utf-8")
-        except UnicodeDecodeError as error:
-            raise _refusal(name, "its bytes are not UTF-8 text") from error
-    if kind == "BLOB" and value is not None:
-        raise _refusal(name, f"a BLOB takes bytes, not a {type(value).__name__}")
-    return value
+def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:
+    """JSON has only strings, so the node is told which columns' are base64, and checks that against their types."""
+    names = {name for row in rows for name, value in row.items() if isinstance(value, _BYTES)}
+    folded = {name.lower() for name in names}
+    for row in rows if names else []:
+        for name, value in row.items():
+            if name.lower() in folded and value is not None and not isinstance(value, _BYTES):
+                raise TidewaterError("INVALID_ROW", f"Column {name} has bytes and other values", outcome="not_written")
+    return sorted(names)
 
 
-def _refusal(column: str, cause: str) -> TidewaterError:
-    return TidewaterError("INVALID_ROW", f"Column {column}: {cause}", outcome="not_written")
-
-
-def encode_rows(rows: Sliceable, type_of: Callable[[str], str | None]) -> tuple[bytes, str]:
-    """Returns a write's body and its content type. `type_of` gives a column's type by its name."""
+def encode_rows(rows: Sliceable) -> tuple[bytes, str, dict[str, str]]:
+    """Returns a write's body, its content type and the arguments that go with them."""
     if isinstance(rows, list):
-        kind = functools.cache(type_of)
-        plain = [{name: _for_column(name, value, kind(name)) for name, value in row.items()} for row in rows]
-        return to_json(plain), "application/json"
+        return to_json(rows), "application/json", {"blobs": to_json(_blob_columns(rows)).decode()}
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, rows.schema) as writer:
         writer.write(rows)
-    return sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream"
+    return sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream", {}

@@ -34,6 +34,7 @@ class _Batch:
     sequence: int
     body: bytes
     content_type: str
+    arguments: dict[str, str]
     rows: int
     #: Set if more of its write is to follow.
     split: "_Split | None" = None
@@ -74,10 +75,6 @@ class _Write:
     uncertain: _Batch | None = None
 
 
-def _types_of(table: Any) -> dict[str, str]:
-    return {column["name"].lower(): column["type"] for column in table["columns"]}
-
-
 class Producer:
     """Numbers one producer's batches. Use it from one thread, and only one for each ID at a time.
 
@@ -90,9 +87,7 @@ class Producer:
         self._path = path
         self._id = producer_id
         self._timeout = timeout
-        table = transport.call(path, timeout)
-        self._table_id = table["table_id"]
-        self._types = _types_of(table)
+        self._table_id = transport.call(path, timeout)["table_id"]
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._write: _Write | None = None
@@ -243,15 +238,10 @@ class Producer:
         return ack
 
     def _encode(self, sequence: int, rows: Sliceable) -> _Batch:
-        batch = _Batch(sequence, *encode_rows(rows, self._type_of), len(rows))
+        batch = _Batch(sequence, *encode_rows(rows), len(rows))
         if len(batch.body) > _MAX_BODY_BYTES:
             raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
         return batch
-
-    def _type_of(self, column: str) -> str | None:
-        if column.lower() not in self._types:
-            self._types = _types_of(self._transport.call(self._path, self._timeout))
-        return self._types.get(column.lower())
 
     def _note_written(self, write: _Write, batch: _Batch, accepted_token: str | None) -> None:
         write.uncertain = None
@@ -300,6 +290,7 @@ class Producer:
             "incarnation": self._incarnation,
             "level": level,
             "table_id": self._table_id,
+            **batch.arguments,
         }
         if batch.split:
             query["bookmark"] = str(batch.split)

@@ -72,7 +72,15 @@ public final class WriteEndpoints {
 
     private NamedWrite parse(Exchange exchange, String tableName) {
         Arguments arguments = Arguments.ofQuery(
-                exchange, "producer", "sequence", "level", "generation", "incarnation", "bookmark", "table_id");
+                exchange,
+                "producer",
+                "sequence",
+                "level",
+                "generation",
+                "incarnation",
+                "bookmark",
+                "blobs",
+                "table_id");
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
         if (producer.isEmpty()
@@ -87,6 +95,7 @@ public final class WriteEndpoints {
         long sequence = producer.isEmpty() ? 0 : arguments.number("sequence", Long.MAX_VALUE - 1);
         int generation = arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0;
         Level level = arguments.level();
+        BlobColumns blobs = arguments.has("blobs") ? BlobColumns.parse(arguments.text("blobs")) : null;
         TablePlacement placement = services.tables()
                 .byNameOrId(tableName, arguments.tableId(), deadline)
                 .join();
@@ -103,7 +112,13 @@ public final class WriteEndpoints {
                         level,
                         exchange.access(),
                         deadline),
-                new NamedRows(schema -> decode(exchange, schema, deadline)));
+                new NamedRows(schema -> {
+                    ColumnBatch batch = decode(exchange, schema, deadline);
+                    if (blobs != null) {
+                        blobs.verify(batch, schema);
+                    }
+                    return batch;
+                }));
     }
 
     private ColumnBatch decode(Exchange exchange, Schema schema, Deadline deadline) {
