@@ -20,10 +20,12 @@ All files are surveyed before the table is made, and a guess must hold the value
 
 Refusing the later file would have been right too, but would leave a table with the first file's rows and no way to add the second.
 
+The first fix covered only guessed types. An independent tester (a model), on the fixes for clients, began with a Parquet file, whose declared types were taken unasked. The load now stops if a declared type could change a later file's values.
+
 ## Cost
 
 With `--create`, files after the first are read once more, and an error in one of them now comes before the table is made.
 
 ## Test
 
-`WholeFilesTest.aNewTableHoldsTheValuesOfAllItsFiles`.
+`WholeFilesTest.aNewTableHoldsTheValuesOfAllItsFiles` and `aDeclaredTypeMustKeepTheValuesOfLaterFiles`.

@@ -22,7 +22,7 @@ Cutting as 0.2.0 did would break the files that 0.3.0 loaded, under the same kin
 
 ## Cost
 
-An interrupted load cannot be finished after one of its columns is widened. If another release was interrupted at exactly as many batches as this one makes of the whole file, that is not noticed.
+An interrupted load cannot be finished after one of its columns is widened, which 0.3.0 could. An independent tester (a model) showed that too. It is open, with the test `expectedFailureOfFinishingALoadAfterAWidening`. The fix stays, since doubled rows were worse. The way out is to compare under the schema that the batch had, as HTTP writes do. If another release was interrupted at exactly as many batches as this one makes of the whole file, that is not noticed.
 
 ## Test
 

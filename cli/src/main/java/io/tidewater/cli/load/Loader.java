@@ -195,8 +195,9 @@ public final class Loader {
     /** To go on from a count of batches would then double or skip rows. */
     private static UncheckedIOException readOtherwise(Path file, @Nullable Exception cause) {
         return new UncheckedIOException(new IOException(
-                file + " was loaded before, wholly or in part, by a release or with options that read it otherwise."
-                        + " Nothing was added. To finish such a load, run it as it was run then",
+                file
+                        + " was loaded before, wholly or in part, by a release, with options or into column types that read it otherwise."
+                        + " Nothing was added",
                 cause));
     }
 

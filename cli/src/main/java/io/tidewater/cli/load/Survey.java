@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first pass over a file. It checks every row, and settles each column's type and spelling. */
@@ -78,14 +80,35 @@ final class Survey {
         return new Findings(readings(others), rowCount);
     }
 
+    /** Whether a column of a type that another file declares would hold this one's values unchanged, or else refuse them. */
+    private boolean isKeptBy(String column, ColumnType type) {
+        return allows(column, type)
+                || switch (type.kind()) {
+                    case TEXT, BLOB -> true;
+                    case INTEGER, BIGINT, DECIMAL ->
+                        allows(column, ColumnType.BIGINT)
+                                || allows(column, ColumnType.DOUBLE)
+                                || has(column, trial -> trial.type.kind() == ColumnType.Kind.DECIMAL);
+                    case DOUBLE -> allows(column, ColumnType.INTEGER);
+                    case TIMESTAMP, TIMESTAMPTZ ->
+                        Stream.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ)
+                                .anyMatch(time -> allows(column, time));
+                    default -> false;
+                };
+    }
+
     /** Whether this file's values for a column, if it has any, plainly have the type. */
     private boolean allows(String column, ColumnType type) {
+        return has(column, trial -> trial.type.fitsIn(type));
+    }
+
+    private boolean has(String column, Predicate<Trial> isWanted) {
         return sources.stream()
                 .filter(source -> source.name().equalsIgnoreCase(column) || ColumnNames.areAlike(source.name(), column))
                 .filter(source -> source.trials().stream().anyMatch(Trial::hasValues))
                 .allMatch(source -> source.trials().stream()
                         .anyMatch(trial ->
-                                trial.type.fitsIn(type) && !trial.isHopeless() && !trial.isDoubtful(options.given())));
+                                isWanted.test(trial) && !trial.isHopeless() && !trial.isDoubtful(options.given())));
     }
 
     private Survey see(List<Row> chunk) {
@@ -213,6 +236,11 @@ final class Survey {
                         && others.stream().allMatch(other -> other.allows(source.name(), trial.type));
                 if (!lastResort && !isGoodGuess) {
                     continue;
+                }
+                if (lastResort && !others.stream().allMatch(other -> other.isKeptBy(source.name(), trial.type))) {
+                    throw new IOException(
+                            "its column %s is a %s, which could change the values of a later file; create the table first"
+                                    .formatted(source.name(), trial.type));
                 }
                 Convention convention =
                         trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());

@@ -8,14 +8,20 @@ import io.tidewater.cli.TestCluster;
 import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Level;
 import io.tidewater.core.batch.BatchBuilder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -118,6 +124,46 @@ class WholeFilesTest {
 
         assertThat(cluster.command("load", "resumed", file).err()).contains("read it otherwise");
         assertThat(rowsOf("SELECT count(*) FROM resumed")).isEqualTo("[[50000]]");
+    }
+
+    /** A known issue: the rest of the file should be loaded. */
+    @Test
+    void expectedFailureOfFinishingALoadAfterAWidening() throws IOException {
+        cluster.sql("CREATE TABLE widened (id INTEGER)");
+        Path file = Path.of(write("i.csv", "id\n" + "1\n".repeat(50_000)));
+        LoadOptions options =
+                new LoadOptions(false, Level.REPLICATED, null, null, 0, null, Set.of(), List.of(), List.of());
+        try (TidewaterClient client =
+                        TidewaterClient.builder(cluster.nativeAddresses()).build();
+                Records records = Records.open(file, options, null)) {
+            Table table = client.table("widened");
+            try (Producer killed = table.producer(Loader.producerId(file, List.of()))) {
+                BatchBuilder first = table.newBatch();
+                Chunks.of(records).findFirst().orElseThrow().forEach(_ -> first.addRow(1));
+                killed.send(first.buildForWrite());
+            }
+        }
+        cluster.sql("ALTER TABLE widened ALTER COLUMN id TYPE BIGINT");
+
+        assertThat(cluster.command("load", "widened", file.toString()).err()).contains("read it otherwise");
+    }
+
+    @Test
+    void aDeclaredTypeMustKeepTheValuesOfLaterFiles() throws IOException, SQLException {
+        String first = files.resolve("first.parquet").toString();
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("COPY (SELECT 10115 AS code, 1.5::REAL AS kwh) TO '%s'".formatted(first));
+        }
+
+        for (String later : List.of("code\n01067\n", "kwh\n1234567.891234\n")) {
+            assertThat(cluster.command("load", "declared", first, write("later.csv", later), "--create")
+                            .err())
+                    .contains("could change the values of a later file");
+        }
+        assertThat(cluster.command("load", "declared", first, write("later.csv", "code\n7\n"), "--create")
+                        .exitCode())
+                .isZero();
     }
 
     private String write(String name, String content) throws IOException {

@@ -3,7 +3,6 @@ package io.tidewater.scan.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -11,6 +10,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.spi.node.MemoryPool;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ScanMemoryTest extends ScanFixture {
