@@ -38,6 +38,7 @@ class NamesTest {
                 "INSERT INTO tariffs VALUES (1, 3), (1, 4), (2, 7)",
                 "CREATE VIEW last_reading AS SELECT *, row_number() OVER (PARTITION BY meter ORDER BY day DESC) AS rn FROM readings QUALIFY rn = 1",
                 "CREATE VIEW last_tariff AS SELECT *, row_number() OVER (PARTITION BY region ORDER BY price DESC) AS rn FROM tariffs QUALIFY rn = 1",
+                "CREATE VIEW usage AS SELECT meter, day, wh FROM readings",
                 "CREATE VIEW over_tariff AS SELECT * FROM last_tariff");
         rows("CREATE VIEW first_meter AS SELECT meter FROM readings ORDER BY _partition, _position LIMIT 1");
         plain.execute("CREATE VIEW first_meter AS SELECT meter FROM readings ORDER BY wh LIMIT 1");
@@ -73,6 +74,18 @@ class NamesTest {
             })
     void aNameThatOthersHaveToo(String sql) throws SQLException {
         assertSame(sql, sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT sum(wh) FROM usage WHERE day > 7) AS n",
+                "SELECT (SELECT sum(wh) FROM usage u WHERE day > 7 AND u.meter = m.meter AND region = 2) AS n FROM meters m",
+                "SELECT meter, n FROM meters JOIN (SELECT meter, sum(wh) AS n FROM usage WHERE day > 7 GROUP BY meter) USING (meter)"
+            })
+    void aConditionReachesAPlainViewInASubquery(String sql) throws SQLException {
+        assertSame(sql, sql);
+        assertThat(Answer.of(client.query("EXPLAIN " + sql)).rows().toString()).contains("prunes by: day");
     }
 
     @ParameterizedTest

@@ -11,6 +11,8 @@ import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,45 @@ class ParameterValuesTest {
     void expectedFailureOfATimeWithAZonesName() {
         assertThat(rows("SELECT count(*) FROM t WHERE ts = $1", "2026-03-01 12:00:00 Europe/Berlin"))
                 .isEqualTo("[[1]]");
+    }
+
+    @Test
+    void textStaysTextBesideAFractionThatIsANumber() {
+        for (String sql : List.of(
+                "SELECT v.code FROM t JOIN (VALUES ($1, $2)) v(code, p) ON price = p",
+                "WITH v AS (SELECT $1 AS code, $2 AS p) SELECT code FROM t, v WHERE price = p",
+                "WITH v AS (SELECT $2 AS p, $1 AS code, $1 AS q) SELECT code FROM t, v WHERE price = p AND wh > q")) {
+            assertThat(rows(sql, "01.10", "2.5")).as(sql).isEqualTo("[[01.10]]");
+            assertThat(rows(sql, "01.10", "2.46")).as(sql).isEqualTo("[]");
+        }
+    }
+
+    @Test
+    void aLongListOfRowsIsReadFieldByField() {
+        rows("CREATE TABLE bills (meter INTEGER, ts TIMESTAMP, day DATE)");
+        rows("INSERT INTO bills VALUES (7, '2026-03-01 12:00', '2026-03-01')");
+        String pairs = IntStream.range(0, 500)
+                .mapToObj(pair -> "($%d, $%d)".formatted(2 * pair + 1, 2 * pair + 2))
+                .collect(Collectors.joining(", ", "(", ")"));
+        Object[] values = IntStream.range(0, 1_000)
+                .mapToObj(at -> at % 2 == 0 ? (Object) (at / 2) : "2026-03-01 12:00")
+                .toArray();
+
+        assertThat(rows("SELECT count(*) FROM bills WHERE (meter, ts) IN " + pairs, values))
+                .isEqualTo("[[1]]");
+        assertThat(rows("SELECT count(*) FROM bills WHERE (meter, day) IN " + pairs, values))
+                .isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aLargeWholeDoubleDoesNotFailALongInsert() {
+        rows("CREATE TABLE wide (a BIGINT, b BIGINT, c BIGINT, d BIGINT, e BIGINT)");
+        String values = IntStream.range(0, 10_000)
+                .mapToObj(_ -> "($1, $2, $2, $2, $2)")
+                .collect(Collectors.joining(", "));
+        rows("INSERT INTO wide VALUES " + values, 0x1p60, 1);
+
+        assertThat(rows("SELECT a, count(*) FROM wide GROUP BY a")).isEqualTo("[[%d, 10000]]".formatted(1L << 60));
     }
 
     @Test

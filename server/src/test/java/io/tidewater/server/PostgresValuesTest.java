@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -101,6 +102,15 @@ class PostgresValuesTest extends PostgresFixture {
             assertThat(select.getMetaData().getColumnType(1)).isEqualTo(Types.NUMERIC);
             select.setObject(1, "0.00012", Types.OTHER);
             assertThat(rows(select.executeQuery())).containsExactly("0.00024");
+        }
+    }
+
+    @Test
+    void aNumericParameterMayHaveAllTheDigitsOfADouble() throws SQLException {
+        try (Connection prepared = open(2, "prepareThreshold=-1");
+                PreparedStatement select = prepared.prepareStatement("SELECT 3 * ?::numeric")) {
+            select.setBigDecimal(1, new BigDecimal("0.1000000000000000055511151231257827021181583404541015625"));
+            assertThat(rows(select.executeQuery())).containsExactly("0.3");
         }
     }
 

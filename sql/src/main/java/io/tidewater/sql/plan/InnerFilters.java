@@ -19,11 +19,45 @@ import java.util.Optional;
 final class InnerFilters {
     private InnerFilters() {}
 
-    static Query apply(Query written, Map<String, Source> sources) {
+    static Query apply(Query statement, Map<String, Source> sources) {
+        Query query = intoSubqueries(statement, sources);
+        // A CTE can read only earlier ones, so it has its own conditions before it passes them on.
+        for (int index = query.ctes().size() - 1; index >= 0; index--) {
+            List<Query.Cte> ctes = new ArrayList<>(query.ctes());
+            ctes.set(index, intoCte(ctes.get(index), query, sources));
+            query = query.withCtes(ctes);
+        }
+        return query;
+    }
+
+    private static Query intoSubqueries(Query written, Map<String, Source> sources) {
         Query block = inlineCte(written);
         if (block.body() instanceof Select outer
-                && outer.sample().isEmpty()
-                && outer.from() instanceof Relation.Derived(Query query, Relation.Alias alias)
+                && outer.from() instanceof Relation.Derived(Query query, Relation.Alias alias)) {
+            block = block.withBody(outer.withFrom(new Relation.Derived(filtered(query, alias, outer, sources), alias)));
+        }
+        return block.mapQueries(inner -> intoSubqueries(inner, sources));
+    }
+
+    /** A CTE with one reader takes that reader's conditions where it stands, and so still sees none of the columns around that. */
+    private static Query.Cte intoCte(Query.Cte cte, Query statement, Map<String, Source> sources) {
+        if (!isJustASubquery(cte, statement)) {
+            return cte;
+        }
+        for (Query block : statement.blocks().toList()) {
+            if (block.body() instanceof Select reader
+                    && reader.from() instanceof Relation.Table table
+                    && table.name().equals(cte.name())) {
+                Query filtered = filtered(cte.query(), table.alias(), reader, sources);
+                return filtered.equals(cte.query()) ? cte : cte.with(cte.name(), intoSubqueries(filtered, sources));
+            }
+        }
+        return cte;
+    }
+
+    /** The query, which is the whole FROM of {@code outer}, with those of its conditions that can move. */
+    private static Query filtered(Query query, Relation.Alias alias, Select outer, Map<String, Source> sources) {
+        if (outer.sample().isEmpty()
                 && alias.columns().isEmpty()
                 && alias.sample().isEmpty()
                 && query.body() instanceof Select inner
@@ -36,10 +70,15 @@ final class InnerFilters {
                             Scope.substitute(condition, name -> origin(name, alias, inner, scope)).stream())
                     .filter(condition -> !Conditions.isConstant(condition))
                     .forEach(conditions::add);
-            Query filtered = query.withBody(inner.withWhere(Exprs.allOf(conditions)));
-            block = block.withBody(outer.withFrom(new Relation.Derived(filtered, alias)));
+            return query.withBody(inner.withWhere(Exprs.allOf(conditions)));
         }
-        return block.mapQueries(inner -> apply(inner, sources));
+        return query;
+    }
+
+    private static boolean isJustASubquery(Query.Cte cte, Query block) {
+        return cte.columns().isEmpty()
+                && !cte.materialization().equals("MATERIALIZED")
+                && references(block, cte.name()) == 1;
     }
 
     /** A block's CTE that is its whole FROM, and is used nowhere else, is just a subquery. */
@@ -48,10 +87,7 @@ final class InnerFilters {
             return block;
         }
         for (Query.Cte cte : block.ctes()) {
-            if (cte.name().equals(table.name())
-                    && cte.columns().isEmpty()
-                    && !cte.materialization().equals("MATERIALIZED")
-                    && references(block, cte.name()) == 1) {
+            if (cte.name().equals(table.name()) && isJustASubquery(cte, block)) {
                 return block.withCtes(block.ctes().stream()
                                 .filter(other -> !other.name().equals(cte.name()))
                                 .toList())

@@ -137,11 +137,14 @@ final class TextUses {
         List<Expr> operands = node.children();
         boolean isTest = Exprs.isOperation(node, Operator.IN) || Exprs.isOperation(node, Operator.NOT_IN);
         List<Integer> neighbours = new ArrayList<>();
+        Map<Integer, Place> byField = new HashMap<>();
         for (int index = 0; index < operands.size(); index++) {
             Expr operand = operands.get(index);
             boolean passes = TextParameters.passesOn(node, index);
             if (useOf(operand) >= 0 && (passes || (isTest && index > 0))) {
                 neighbours.add(useOf(operand));
+            } else if (isTest && index > 0 && Exprs.isCall(operand, "row")) {
+                findPlacesInRow(operand, byField);
             } else {
                 findPlaces(operand, passes ? value : operand, passes ? consumer : node);
             }
@@ -151,6 +154,25 @@ final class TextUses {
                     isTest
                             ? new Place(neighbours, new Expr.Parameter(neighbours.getFirst() + 1), node)
                             : new Place(neighbours, value, consumer));
+        }
+    }
+
+    /** In a list of rows, the same field of each is read alike. */
+    private void findPlacesInRow(Expr row, Map<Integer, Place> byField) {
+        List<Expr> fields = row.children();
+        for (int index = 0; index < fields.size(); index++) {
+            Expr field = fields.get(index);
+            if (useOf(field) < 0) {
+                findPlaces(field, field, row);
+                continue;
+            }
+            Place place = byField.get(index);
+            if (place == null) {
+                place = new Place(new ArrayList<>(), field, row);
+                byField.put(index, place);
+                places.add(place);
+            }
+            place.uses().add(useOf(field));
         }
     }
 
@@ -231,6 +253,14 @@ final class TextUses {
                 }
                 boolean asValue =
                         probes.binds(fill(query, other -> changes.test(other) ? typed(other) : literal(other)));
+                // Perhaps only the others had to change, and this one is text.
+                if (asValue && !asText) {
+                    asText = together.subList(0, together.indexOf(among)).stream()
+                            .anyMatch(own -> bindsAsTextAmongValues(query, own, changes));
+                    if (asText && (!kind.hasOffset() || (shown && isItem(place.value())))) {
+                        return Reading.AS_GIVEN;
+                    }
+                }
                 if (asText && asValue) {
                     throw ambiguous(use);
                 }
@@ -244,6 +274,15 @@ final class TextUses {
             throw ambiguous(use);
         }
         return Reading.AS_GIVEN;
+    }
+
+    private boolean bindsAsTextAmongValues(Query query, IntPredicate own, IntPredicate changes) {
+        return probes.binds(fill(query, use -> {
+            if (!changes.test(use)) {
+                return literal(use);
+            }
+            return own.test(use) ? Expr.Cast.of(literal(use), TEXT) : typed(use);
+        }));
     }
 
     /** A test of equality converts TEXT to the other side's type in silence. One of order refuses it. */

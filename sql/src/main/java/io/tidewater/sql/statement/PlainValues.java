@@ -94,7 +94,8 @@ public final class PlainValues {
                     column, type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ) ? inUtc : given);
         }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
-            return false;
+            // A whole number is cast exactly, and the column refuses any other.
+            return type.equals(ColumnType.BIGINT) && add(column, new BigDecimal(((Number) value).doubleValue()));
         }
         if (!(value instanceof String) || type.equals(ColumnType.TEXT)) {
             column.add(value);

@@ -22,6 +22,7 @@ public final class Parameters {
     private static final int DATE_CHARS = "2027-01-05".length();
 
     /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
+    private static final int MAX_DECIMAL_DIGITS = 38;
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
@@ -32,7 +33,7 @@ public final class Parameters {
         if (binary) {
             int oid = declaredOid == UNSPECIFIED ? inferredOid.getAsInt() : declaredOid;
             return PostgresType.withOid(oid)
-                    .map(type -> BinaryFormat.read(type, bytes))
+                    .map(type -> shortened(BinaryFormat.read(type, bytes)))
                     .or(() -> PostgresType.withArrayOid(oid).map(type -> ArrayParameters.fromBinary(type, bytes)))
                     .orElseThrow(() -> SqlState.NOT_SUPPORTED.error(
                             "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
@@ -44,6 +45,16 @@ public final class Parameters {
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
                 .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
+    }
+
+    /** asyncpg sends a float for a {@code numeric} with all the digits of its bits. Where no DECIMAL holds those, its printed ones do. */
+    private static Object shortened(Object value) {
+        return value instanceof BigDecimal number
+                        && Math.max(number.precision(), number.scale()) > MAX_DECIMAL_DIGITS
+                        && Double.isFinite(number.doubleValue())
+                        && number.compareTo(new BigDecimal(number.doubleValue())) == 0
+                ? BigDecimal.valueOf(number.doubleValue())
+                : value;
     }
 
     /** The elements of an array's text, such as <code>{a,"b c",NULL}</code>. */
