@@ -147,6 +147,11 @@ final class Admission {
         return refuse(Cause.DISK_FULL, 1_000);
     }
 
+    /** Nothing on the disk says how a record came, so all that an earlier run left in the reserve counts as admitted. */
+    void countReplayed() {
+        local.shares().useReserve(0, Math.min(1, budgetFill()));
+    }
+
     /** What this node tells its leaders. */
     float fill() {
         return local.wal().hasSlack() ? (float) budgetFill() : NO_ROOM;

@@ -118,6 +118,7 @@ public final class LogNode {
     /** Reads what earlier runs left on the disk. */
     public void replay() {
         partitions.restore(Replay.run(local.wal(), local.backlog()));
+        admission.countReplayed();
     }
 
     /** The first state must be no older than this run's registration. Until then the node says nothing to anyone. */

@@ -88,6 +88,26 @@ class FairSharesTest {
     }
 
     @Test
+    void restartsDoNotOpenTheReserveAgain() {
+        start(3, 3);
+        flood("flood", 0);
+        int names = 0;
+        for (int round = 0; round < 3; round++) {
+            while (write("passing" + names, names % 3, 20)) {
+                names++;
+            }
+            names++;
+            assertThat(percentFull(0)).isLessThanOrEqualTo(101);
+            for (SimNode node : scene.world.nodes) {
+                node.kill();
+                node.start();
+                scene.settle();
+                scene.scheduler.runFor(1_500);
+            }
+        }
+    }
+
+    @Test
     void aFloodWithoutNamesDoesNotTakeTheReserveThroughOtherLeaders() {
         start(3, 12);
         flood("", 0);
