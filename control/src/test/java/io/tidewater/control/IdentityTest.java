@@ -182,10 +182,15 @@ class IdentityTest extends ClusterFixture {
         Instant takenAt = Instant.now();
         int first = restore(backup, takenAt);
         Schema once = nodes.current().table(11).definition().schema();
+        long firstVersion = nodes.current().version();
         assertThat(restore(backup, takenAt)).isGreaterThan(first);
+        // Clients keep their routes until they see a higher version, however many changes the first cluster made.
+        assertThat(nodes.current().version()).isGreaterThan(firstVersion + 1_000_000);
         Schema twice = nodes.current().table(11).definition().schema();
 
         assertThat(twice.columns()).isEqualTo(READINGS.schema().columns());
+        assertThat(nodes.current().table(11).definition().fieldCount())
+                .isEqualTo(READINGS.schema().lastFieldId());
         assertThat(twice.version()).isGreaterThan(once.version());
         assertThat(twice.lastFieldId())
                 .isNotEqualTo(once.lastFieldId())

@@ -68,6 +68,9 @@ public record ClusterRecord(
     /** More changes than a cluster can make between two records, so a version is never used twice. */
     private static final long VERSION_LEAP = 1L << 40;
 
+    /** More changes than a cluster can make in a second. Clients ignore a route whose version is not above their last. */
+    private static final long VERSIONS_PER_SECOND = 1L << 24;
+
     private static final long FIRST_SECOND =
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
 
@@ -149,7 +152,7 @@ public record ClusterRecord(
     }
 
     /**
-     * A planted record, numbered above the epochs, incarnations and schemas of other clusters that came from the same history. They
+     * A planted record, numbered above the epochs, incarnations, versions and schemas of other clusters from the same history. They
      * share no store with this one, so only the clock tells them apart: no cluster issues an epoch a second for long.
      */
     ClusterRecord takenUpAt(Instant now) {
@@ -161,7 +164,9 @@ public record ClusterRecord(
         return new ClusterRecord(
                 formatVersion,
                 Math.max(incarnation, floor),
-                version,
+                Math.max(
+                        floor * VERSIONS_PER_SECOND,
+                        version + Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK) * VERSIONS_PER_SECOND),
                 floor,
                 tables.stream().map(table -> table.skipping(floor, fieldIds)).toList(),
                 droppedTables,

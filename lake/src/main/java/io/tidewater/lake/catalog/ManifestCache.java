@@ -65,7 +65,7 @@ final class ManifestCache {
         release(table.id());
         long roomBytes = Math.max(maxResidentBytes - totalResidentBytes, maxResidentBytes / (residentBytes.size() + 1));
         long entryBytes = ENTRY_HEAP_BYTES
-                + (long) BOUNDS_HEAP_BYTES * Math.min(table.schema().lastFieldId(), ColumnBounds.MAX_LISTED);
+                + (long) BOUNDS_HEAP_BYTES * Math.min(table.fieldCount(), ColumnBounds.MAX_LISTED);
         Set<String> keys = new HashSet<>();
         long bytes = 0;
         for (ManifestRef ref : wanted) {

@@ -161,7 +161,7 @@ final class BacklogCopies {
             }
             long rowCount =
                     rows.batches().stream().mapToLong(HotBatch::rowCount).sum();
-            if (rowCount * table.definition().schema().lastFieldId() > MAX_CELLS) {
+            if (rowCount * table.definition().fieldCount() > MAX_CELLS) {
                 return false;
             }
             copies.add(parts.parquet().seal(table.definition(), rows), rows);

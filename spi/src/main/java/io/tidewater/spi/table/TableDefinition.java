@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -123,6 +124,14 @@ public record TableDefinition(
                 floorCount,
                 floorIsDue,
                 dropped);
+    }
+
+    /** How many columns its rows can have, hidden and dropped ones included. Field IDs have gaps, so the last says nothing of that. */
+    public int fieldCount() {
+        BitSet fields = new BitSet();
+        fields.set(1, Column.FIRST_USER_FIELD_ID);
+        schemas.forEach(schema -> schema.columns().forEach(column -> fields.set(column.fieldId())));
+        return fields.cardinality();
     }
 
     public TableDefinition withPlainViews(List<PlainView> value) {
