@@ -136,6 +136,14 @@ class ParameterValuesTest {
         }
     }
 
+    /** A known issue: the column becomes a number for one comparison, and the other then fails. It should count one row. */
+    @Test
+    void expectedFailureOfAFractionThatASubqueryPassesOnAsTextAndAsANumber() {
+        assertThatThrownBy(() ->
+                        rows("WITH p AS (SELECT $1 a) SELECT count(*) FROM t, p WHERE a = '' OR price = a", "2.5"))
+                .hasMessageContaining("Could not convert");
+    }
+
     @Test
     void aLongListOfRowsIsReadFieldByField() {
         rows("CREATE TABLE bills (meter INTEGER, ts TIMESTAMP, day DATE)");
@@ -156,9 +164,8 @@ class ParameterValuesTest {
     @Test
     void aLargeWholeDoubleDoesNotFailALongInsert() {
         rows("CREATE TABLE wide (a BIGINT, b BIGINT, c BIGINT, d BIGINT, e BIGINT)");
-        String values = IntStream.range(0, 10_000)
-                .mapToObj(_ -> "($1, $2, $2, $2, $2)")
-                .collect(Collectors.joining(", "));
+        String values =
+                IntStream.range(0, 10_000).mapToObj(_ -> "($1, $2, $2, $2, $2)").collect(Collectors.joining(", "));
         rows("INSERT INTO wide VALUES " + values, 0x1p60, 1);
 
         assertThat(rows("SELECT a, count(*) FROM wide GROUP BY a")).isEqualTo("[[%d, 10000]]".formatted(1L << 60));

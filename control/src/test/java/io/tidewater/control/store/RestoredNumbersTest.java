@@ -50,6 +50,17 @@ class RestoredNumbersTest {
                 .isEqualTo(beforeLosingItsDisks.epochCeiling());
     }
 
+    /** The earlier cluster's tokens then look like a newer leader's, and get UNAVAILABLE instead of POSITION_LOST. */
+    @Test
+    void expectedFailureOfTheEpochsOfAnOlderBackupAfterThatOfARestoredCluster() {
+        ClusterRecord first = restoredAfter(0);
+        ClusterRecord second =
+                first.leap(first.incarnation() + 1).planted(2, TAKEN_AT).takenUpAt(TAKEN_AT.plusSeconds(60));
+
+        assertThat(restoredAfter(120).epochCeiling()).isLessThan(second.epochCeiling());
+        assertThat(restoredAfter(120).version()).isLessThan(second.version());
+    }
+
     private static ClusterRecord restoredAfter(int seconds) {
         return BACKUP.planted(1 + seconds, TAKEN_AT).takenUpAt(TAKEN_AT.plusSeconds(seconds));
     }

@@ -64,8 +64,8 @@ final class ManifestCache {
     synchronized Set<String> admit(TableDefinition table, List<ManifestRef> wanted) {
         release(table.id());
         long roomBytes = Math.max(maxResidentBytes - totalResidentBytes, maxResidentBytes / (residentBytes.size() + 1));
-        long entryBytes = ENTRY_HEAP_BYTES
-                + (long) BOUNDS_HEAP_BYTES * Math.min(table.fieldCount(), ColumnBounds.MAX_LISTED);
+        long entryBytes =
+                ENTRY_HEAP_BYTES + (long) BOUNDS_HEAP_BYTES * Math.min(table.fieldCount(), ColumnBounds.MAX_LISTED);
         Set<String> keys = new HashSet<>();
         long bytes = 0;
         for (ManifestRef ref : wanted) {

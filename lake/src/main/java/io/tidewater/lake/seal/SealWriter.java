@@ -71,8 +71,7 @@ public final class SealWriter implements AutoCloseable {
     }
 
     SealSource.Limit limitOf(TableDefinition table, long maxBytes) {
-        return new SealSource.Limit(
-                maxBytes, maxRecords, MAX_CELLS / table.fieldCount());
+        return new SealSource.Limit(maxBytes, maxRecords, MAX_CELLS / table.fieldCount());
     }
 
     /** Waits in turn with the node's other tables, whose backlogs stay in the log meanwhile and take no heap. */

@@ -23,6 +23,7 @@ public final class Parameters {
 
     /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
     private static final int MAX_DECIMAL_DIGITS = 38;
+
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
