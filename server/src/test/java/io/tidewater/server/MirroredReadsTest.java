@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -153,6 +154,38 @@ class MirroredReadsTest {
         assertThat(client.query("SELECT x FROM zeros WHERE signbit(x) LIMIT 1").toList())
                 .extracting(row -> row.get(0))
                 .containsExactly(-0.0);
+    }
+
+    /** Each of these mirrors would take 80 MB of it, and a node has 128 MiB for them all. */
+    @Test
+    void oneLargeBatchNeverTakesMirrorsFarPastTheirBudget() {
+        client.query("CREATE TABLE tall (k BIGINT, a INT, b INT, c INT, d INT) WITH (partitions = 1, key = 'k')");
+        client.query("INSERT INTO tall VALUES (7, 1, 1, 1, 1)");
+        List<Query> lookups = Stream.of(
+                        "a", "b", "c", "d", "a, b", "a, c", "a, d", "b, c", "b, d", "c, d", "a, b, c", "b, c, d")
+                .map(columns -> Query.of("SELECT %s FROM tall WHERE k = $1".formatted(columns), 7))
+                .toList();
+        for (Query lookup : lookups) {
+            long before = mirroredReads();
+            InProcessCluster.eventually(() -> {
+                IntStream.range(0, 10).forEach(_ -> client.query(lookup).toList());
+                return mirroredReads() >= before + 20;
+            });
+        }
+
+        client.query("INSERT INTO tall SELECT 100 + i, i, i, i, i FROM range(1000000) AS r(i)");
+
+        CompletableFuture<?> reads = CompletableFuture.allOf(lookups.stream()
+                .map(lookup -> CompletableFuture.runAsync(
+                        () -> assertThat(client.query(lookup).toList()).hasSize(1), Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new));
+        while (!reads.isDone()) {
+            IntStream.range(0, 3)
+                    .forEach(node ->
+                            assertThat(cluster.metric(node, "mirror_bytes")).isLessThan(144 << 20));
+        }
+        reads.join();
+        client.query("DROP TABLE tall PURGE");
     }
 
     private String create(String keyType) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,14 @@ final class Builder implements Holding {
     private static final double ASSUMED_SPAN_MILLIS = 300_000;
 
     /** What all of a node's builds use. */
-    record Tools(Sources sources, Puller puller, Executor loaders, long maxBytes, LongAdder copies, LongAdder scans) {}
+    record Tools(
+            Sources sources,
+            Puller puller,
+            Executor loaders,
+            long maxBytes,
+            BooleanSupplier hasRoom,
+            LongAdder copies,
+            LongAdder scans) {}
 
     private final Tools tools;
     private final Sources sources;
@@ -114,7 +122,8 @@ final class Builder implements Holding {
     }
 
     private Mirror follow(long[] positions, long since) {
-        Mirror mirror = new Mirror(sources, tools.puller(), wanted.topic(), wanted.incarnation(), positions, since);
+        Mirror mirror = new Mirror(
+                sources, tools.puller(), tools.hasRoom(), wanted.topic(), wanted.incarnation(), positions, since);
         stage = mirror;
         mirror.wantRound();
         return mirror;

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,9 @@ final class Mirror implements Holding {
     /** It asks, even without reads, once about this much is new, so that no read's round has much to carry. */
     private static final long KEEP_UP_BYTES = 256 << 10;
 
+    /** Mirrors that grow by no more at a time can wait for the regular check of the budget, which ends the largest. */
+    private static final int FEW_BYTES = 64 << 10;
+
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -47,6 +51,7 @@ final class Mirror implements Holding {
 
     private final Sources sources;
     private final Puller puller;
+    private final BooleanSupplier hasRoom;
     private final Rounds rounds;
     private final WaitingReads reads = new WaitingReads();
     private final Rate readRate = new Rate(System.nanoTime());
@@ -68,9 +73,18 @@ final class Mirror implements Holding {
     private int sweptPart;
     private volatile @Nullable TidewaterException failure;
 
-    Mirror(Sources sources, Puller puller, Topic topic, long incarnation, long[] start, long since) {
+    /** @param hasRoom whether the node's mirrors are within their budget now */
+    Mirror(
+            Sources sources,
+            Puller puller,
+            BooleanSupplier hasRoom,
+            Topic topic,
+            long incarnation,
+            long[] start,
+            long since) {
         this.sources = sources;
         this.puller = puller;
+        this.hasRoom = hasRoom;
         this.topic = topic;
         this.incarnation = incarnation;
         this.rounds = new Rounds(start);
@@ -226,6 +240,9 @@ final class Mirror implements Holding {
     }
 
     private void add(byte[] entries) {
+        if (entries.length > FEW_BYTES && !hasRoom.getAsBoolean()) {
+            throw Mirrors.tooLarge();
+        }
         byteRate.add(entries.length);
         if (rows == null) {
             earlyBytes += entries.length;

@@ -61,6 +61,7 @@ final class Mirrors {
                 puller,
                 loaders,
                 maxBytes,
+                this::hasRoom,
                 sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
                 sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
         sources.node().metrics().gauge("mirror_bytes", "Memory in this node's mirrors", () -> usedBytes);
@@ -132,7 +133,7 @@ final class Mirrors {
         keepTicking();
         long now = Threads.nowMillis();
         slots.entrySet().removeIf(entry -> !tick(entry.getKey(), entry.getValue(), now));
-        usedBytes = slots.values().stream().mapToLong(Slot::sizeBytes).sum();
+        usedBytes = sizeBytes();
         servingCount =
                 slots.values().stream().filter(slot -> slot.serving != null).count();
         if (usedBytes > maxBytes) {
@@ -143,6 +144,14 @@ final class Mirrors {
                             .thenComparingLong(Slot::sizeBytes));
             largest.holdings().findFirst().ifPresent(holding -> holding.end(tooLarge()));
         }
+    }
+
+    private boolean hasRoom() {
+        return sizeBytes() <= maxBytes;
+    }
+
+    private long sizeBytes() {
+        return slots.values().stream().mapToLong(Slot::sizeBytes).sum();
     }
 
     /** Returns whether the subject is still read. */
