@@ -125,6 +125,15 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
+    void aResetDoesNotLetAReadOnlyBlockWrite() throws SQLException {
+        for (String reset : List.of("RESET transaction_read_only", "SET transaction_read_only TO DEFAULT")) {
+            run("BEGIN READ ONLY; SELECT 1");
+            assertThat(stateOf(() -> run(reset))).isEqualTo("0A000");
+            run("ROLLBACK");
+        }
+    }
+
+    @Test
     void writesThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
         run("CREATE TABLE kept (n INTEGER)");
         assertThat((Throwable) failure(() -> run("INSERT INTO kept VALUES (1); INSERT INTO kept VALUES ('x')")))

@@ -13,8 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
@@ -23,6 +25,8 @@ final class Dialect implements CatalogRewriter.Context {
     private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d\\d?)?");
     private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|float");
     private static final int CAST_LEXEMES = 3;
+    private static final int BARE_SCALE = 3;
+    private static final int MAX_PRECISION = 38;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
     private static final int MAX_DEPTH = 200;
 
@@ -43,7 +47,7 @@ final class Dialect implements CatalogRewriter.Context {
                 MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet()) : sql, this);
     }
 
-    /** Whether the last {@link #query} depended on its arguments alone. */
+    /** Whether the last {@link #query} depended on its text and declared types alone. */
     boolean wasTimeless() {
         return !consulted;
     }
@@ -118,7 +122,7 @@ final class Dialect implements CatalogRewriter.Context {
                 && !text.endsWith("+00");
     }
 
-    private static String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
+    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
         String sql = statement.sql();
         StringBuilder result = new StringBuilder();
         int copied = 0;
@@ -128,6 +132,10 @@ final class Dialect implements CatalogRewriter.Context {
             Optional<String> replacement;
             if (keepsItsScale(lexemes, index, statement)) {
                 replacement = Optional.of("coalesce(%s, NULL::DECIMAL(1,0))".formatted(lexeme.value()));
+                last += CAST_LEXEMES - 1;
+            } else if (isCastToNumeric(lexemes, index) && !isCastFirst(lexeme, statement)) {
+                consulted = true;
+                replacement = withAllItsDigits(lexeme, statement);
                 last += CAST_LEXEMES - 1;
             } else if (lexeme.kind() == Lexeme.Kind.PARAMETER) {
                 replacement = typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
@@ -146,15 +154,19 @@ final class Dialect implements CatalogRewriter.Context {
         return result.append(sql, copied, sql.length()).toString();
     }
 
-    /** A parameter that is cast to a bare {@code numeric} is one, unless the client has given it a type. */
+    /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */
     static List<Integer> withNumericCasts(String sql, List<Integer> declaredOids) {
         if (!sql.contains("::") || !sql.contains("$")) {
             return declaredOids;
         }
         List<Integer> oids = new ArrayList<>(declaredOids);
         List<Lexeme> lexemes = Lexer.all(sql);
+        Set<Integer> usedOtherwise = IntStream.range(0, lexemes.size())
+                .filter(at -> lexemes.get(at).kind() == Lexeme.Kind.PARAMETER && !isCastToNumeric(lexemes, at))
+                .mapToObj(at -> lexemes.get(at).parameterNumber())
+                .collect(Collectors.toSet());
         for (int at = 0; at < lexemes.size(); at++) {
-            if (isCastToNumeric(lexemes, at)) {
+            if (isCastToNumeric(lexemes, at) && !usedOtherwise.contains(lexemes.get(at).parameterNumber())) {
                 int index = lexemes.get(at).parameterNumber() - 1;
                 oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), Parameters.UNSPECIFIED));
                 oids.set(
@@ -173,6 +185,23 @@ final class Dialect implements CatalogRewriter.Context {
         int index = lexemes.get(at).parameterNumber() - 1;
         return index < statement.declaredOids().size()
                 && statement.declaredOids().get(index) == PostgresType.NUMERIC.oid();
+    }
+
+    private static boolean isCastFirst(Lexeme parameter, Unrolled statement) {
+        return typed(parameter, statement.declaredOids()).isPresent();
+    }
+
+    /** The cast of a text to {@code numeric}, if the text has more places than DuckDB's bare one. */
+    private static Optional<String> withAllItsDigits(Lexeme parameter, Unrolled statement) {
+        int index = parameter.parameterNumber() - 1;
+        int scale = index < statement.values().size()
+                        && statement.values().get(index) instanceof String text
+                        && DECIMAL.matcher(text).matches()
+                ? new BigDecimal(text).scale()
+                : 0;
+        return scale <= BARE_SCALE || scale > MAX_PRECISION
+                ? Optional.empty()
+                : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(parameter.value(), MAX_PRECISION, scale));
     }
 
     private static boolean isCastToNumeric(List<Lexeme> lexemes, int at) {

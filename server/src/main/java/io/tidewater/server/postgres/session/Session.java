@@ -179,6 +179,9 @@ public final class Session implements AutoCloseable {
     void assign(String name, @Nullable String value, boolean local) {
         UnaryOperator<Variables> change = old -> name.equals(Statement.ALL) ? old.reset() : old.with(name, value);
         Variables changed = change.apply(variables);
+        if (block != null && value == null && variables.isReadOnly() && !changed.isReadOnly()) {
+            throw SqlState.NOT_SUPPORTED.error(name + " cannot be reset in a read-only transaction");
+        }
         if (block != null && !local) {
             block.lasting = change.apply(block.lasting);
         }
