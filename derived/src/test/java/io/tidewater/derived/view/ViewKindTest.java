@@ -1,6 +1,7 @@
 package io.tidewater.derived.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -208,6 +209,17 @@ class ViewKindTest {
         ViewLayout layout = kind.layout();
         assertThat(layout.timeKey().widthMicros()).isEqualTo(seconds * 1_000_000);
         assertThat(layout.shown().contains(layout.timeKey().column())).isEqualTo(!hidden);
+    }
+
+    /** Release 0.3.0 could store such a view, and it should still answer. */
+    @Test
+    void expectedFailureOfAStoredViewWithColumns() {
+        String sql = "SELECT g, count(*) AS n FROM t WHERE COLUMNS(*) IS NOT NULL GROUP BY g";
+        assertThatThrownBy(() -> {
+                    define("ts", 0, sql);
+                    kind.layout();
+                })
+                .hasMessageContaining("The materialized view v must be dropped and made again");
     }
 
     private void define(String time, long retentionMillis, String sql) {

@@ -54,7 +54,11 @@ public final class ViewCompiler {
             try {
                 return split(table, view, deadline);
             } catch (NotPushable e) {
-                throw refusal(String.valueOf(e.getMessage()));
+                throw table.views().contains(view)
+                        ? SqlErrors.invalid(
+                                "The materialized view %s must be dropped and made again: %s",
+                                view.name(), String.valueOf(e.getMessage()))
+                        : refusal(String.valueOf(e.getMessage()));
             }
         });
     }
