@@ -50,7 +50,7 @@ final class Delivery implements AutoCloseable {
 
     /** Blocks until there is room for batches of this size, or fails with OVERLOADED. It holds none while it waits. */
     synchronized void awaitRoom(long batchBytes) {
-        long bytes = QUEUE_BYTES * (1 + BATCHES * (batchBytes / QUEUE_BYTES + 1));
+        long bytes = bytesFor(batchBytes);
         if (bytes <= heldBytes || !deadline.await(wanted)) {
             return;
         }
@@ -66,6 +66,24 @@ final class Delivery implements AutoCloseable {
                 held.close();
             }
         }
+    }
+
+    /**
+     * Keeps room for the queue alone, until the next batch. A reader that has stopped, such as an open cursor or a query that has
+     * seen enough of this scan, may not go on before others have had their turn. Room for unusually large batches is kept whole.
+     */
+    synchronized void rest() {
+        MemoryPool.Reservation held = room.get();
+        if (held != null && heldBytes == bytesFor(0) && held.tryResize(QUEUE_BYTES)) {
+            heldBytes = QUEUE_BYTES;
+            if (closed) {
+                held.close();
+            }
+        }
+    }
+
+    private static long bytesFor(long batchBytes) {
+        return QUEUE_BYTES * (1 + BATCHES * (batchBytes / QUEUE_BYTES + 1));
     }
 
     @Override

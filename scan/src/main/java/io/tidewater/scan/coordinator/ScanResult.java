@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the pages of a scan's tasks come together for its reader. */
 final class ScanResult implements Scans.Result {
+    private static final long IDLE_READER_MILLIS = 500;
 
     private final Engine engine;
     private final Job job;
@@ -134,6 +135,9 @@ final class ScanResult implements Scans.Result {
     /** Gives rows to the reader. It blocks while the reader is behind. */
     void put(ColumnBatch batch) {
         delivery.admit(batch.sizeBytes());
+        if (!batches.awaitSpace(IDLE_READER_MILLIS)) {
+            delivery.rest();
+        }
         batches.put(batch);
     }
 
@@ -178,6 +182,7 @@ final class ScanResult implements Scans.Result {
     void end() {
         columns.complete(List.of());
         batches.end();
+        delivery.rest();
     }
 
     void fail(TidewaterException failure) {

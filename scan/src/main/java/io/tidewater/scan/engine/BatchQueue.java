@@ -25,7 +25,7 @@ public final class BatchQueue {
     /** Throws the queue's failure, if it has one. */
     public synchronized void put(ColumnBatch batch) {
         while (failure == null && sizeBytes >= capacityBytes) {
-            pause();
+            pause(deadline);
         }
         check();
         batches.add(batch);
@@ -33,10 +33,22 @@ public final class BatchQueue {
         notifyAll();
     }
 
+    /** Whether {@link #put} would go ahead without waiting, at the latest after this time. */
+    public synchronized boolean awaitSpace(long millis) {
+        Deadline patience = deadline.atMostMillis(millis);
+        while (failure == null && sizeBytes >= capacityBytes) {
+            if (patience.hasPassed()) {
+                return false;
+            }
+            pause(patience);
+        }
+        return true;
+    }
+
     /** Null at the end. A failure is thrown at once, ahead of the batches that wait. */
     public synchronized @Nullable ColumnBatch take() {
         while (failure == null && batches.isEmpty() && !ended) {
-            pause();
+            pause(deadline);
         }
         check();
         ColumnBatch batch = batches.poll();
@@ -68,12 +80,12 @@ public final class BatchQueue {
         }
     }
 
-    private void pause() {
+    private void pause(Deadline until) {
         try {
             if (deadline.hasPassed()) {
                 fail(QueryErrors.timedOut());
             } else {
-                TimeUnit.MILLISECONDS.timedWait(this, deadline.remainingMillis());
+                TimeUnit.MILLISECONDS.timedWait(this, until.remainingMillis());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

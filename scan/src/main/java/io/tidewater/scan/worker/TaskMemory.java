@@ -1,6 +1,8 @@
 package io.tidewater.scan.worker;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
@@ -15,36 +17,63 @@ final class TaskMemory implements AutoCloseable {
     /** A larger one is at once decoded, packed, in a page and in a message. */
     private static final int COPIES = 4;
 
+    /** A task that reads more rows is long. */
+    static final long SHORT_ROWS = 32_768;
+
     private static final long MAX_WAIT_MILLIS = 30_000;
 
-    /** Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it. */
-    record Pools(MemoryPool node, MemoryPool part) {
+    /**
+     * Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it.
+     * Long tasks may take only two thirds of that, and wait in a line of their own.
+     */
+    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks) {
         static Pools of(MemoryPool node) {
             // Requests may take two thirds of a pool, which makes three quarters of what the node's are sure of.
-            return new Pools(node, new MemoryPool(node.stepBytes() * 9 / 8));
+            return new Pools(node, new MemoryPool(node.stepBytes() * 9 / 8), new MemoryPool(node.stepBytes() * 3 / 4));
         }
     }
 
     private final Pools pools;
     private final Deadline deadline;
+    private final Runnable check;
+    private MemoryPool.@Nullable Reservation ofLongTasks;
     private MemoryPool.@Nullable Reservation ofPart;
     private MemoryPool.@Nullable Reservation ofNode;
     private long heldBytes;
 
-    TaskMemory(Pools pools, Deadline deadline) {
+    /** @param check throws if the task has been given up */
+    TaskMemory(Pools pools, Deadline deadline, Runnable check) {
+        this.check = check;
         this.pools = pools;
         this.deadline = deadline;
     }
 
     /** Waits for room to read rows or pages of up to this size, or fails with OVERLOADED. It holds none while it waits. */
-    void await(long largestBytes) {
+    void await(long rows, long largestBytes) {
         long wanted = bytesFor(largestBytes);
         if (wanted > heldBytes) {
             close();
+            if (rows > SHORT_ROWS) {
+                ofLongTasks = awaitLongTurn(wanted);
+            }
             Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
             ofPart = pools.part().forRequest(wanted, patience);
             ofNode = pools.node().forRequest(wanted, patience);
             heldBytes = wanted;
+        }
+    }
+
+    /** Those ahead may run for as long as this one may, so it waits until its deadline, unless it is given up. */
+    private MemoryPool.Reservation awaitLongTurn(long bytes) {
+        while (true) {
+            try {
+                return pools.longTasks().forRequest(bytes, deadline.atMostMillis(MAX_WAIT_MILLIS));
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.OVERLOADED || deadline.hasPassed()) {
+                    throw e;
+                }
+                check.run();
+            }
         }
     }
 
@@ -73,6 +102,10 @@ final class TaskMemory implements AutoCloseable {
         if (ofNode != null) {
             ofNode.close();
         }
+        if (ofLongTasks != null) {
+            ofLongTasks.close();
+        }
+        ofLongTasks = null;
         ofPart = null;
         ofNode = null;
     }

@@ -99,7 +99,7 @@ final class TaskRun {
         this.task = task;
         this.job = task.job();
         this.exchange = exchange;
-        this.memory = new TaskMemory(tools.memory(), exchange.deadline());
+        this.memory = new TaskMemory(tools.memory(), exchange.deadline(), exchange::check);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
         this.picksRows = job.picksRows()
@@ -238,8 +238,9 @@ final class TaskRun {
         if (wanted.isEmpty()) {
             return wanted;
         }
-        if (!areFew(wanted)) {
-            awaitMemory(0);
+        long wantedRows = rowsIn(wanted);
+        if (wantedRows > FEW_ROWS) {
+            awaitMemory(wantedRows, 0);
         }
         exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
         PositionRanges unread = wanted;
@@ -248,7 +249,7 @@ final class TaskRun {
                 new Tiling(unread).cover(rows.covered());
                 unread = unread.minus(rows.covered());
                 found = !rows.covered().isEmpty();
-                readHot(rows.batches());
+                readHot(rows.batches(), wantedRows);
             }
         }
         if (picksRows) {
@@ -263,16 +264,16 @@ final class TaskRun {
     }
 
     /** Of a range that spans epochs, only the last is counted. What is pinned is weighed again. */
-    private static boolean areFew(PositionRanges ranges) {
+    private static long rowsIn(PositionRanges ranges) {
         long rows = 0;
-        for (int range = 0; range < ranges.size() && rows <= FEW_ROWS; range++) {
+        for (int range = 0; range < ranges.size() && rows <= TaskMemory.SHORT_ROWS; range++) {
             rows += Math.min(ranges.through(range) - ranges.after(range), Position.index(ranges.through(range)));
         }
-        return rows <= FEW_ROWS;
+        return rows;
     }
 
-    private void awaitMemory(long largestBytes) {
-        memory.await(largestBytes);
+    private void awaitMemory(long rows, long largestBytes) {
+        memory.await(rows, largestBytes);
         exchange.check();
     }
 
@@ -281,7 +282,7 @@ final class TaskRun {
         exchange.add(batch);
     }
 
-    private void readHot(List<HotBatch> batches) {
+    private void readHot(List<HotBatch> batches, long wantedRows) {
         long largestBytes = 0;
         int steps = 0;
         for (Steps.Step step : Steps.cut(batches, job.columns(), 0, FEW_BYTES)) {
@@ -289,7 +290,7 @@ final class TaskRun {
             steps++;
         }
         if (steps > 1 || largestBytes > FEW_BYTES) {
-            awaitMemory(largestBytes);
+            awaitMemory(wantedRows, largestBytes);
         }
         for (HotBatch batch : batches) {
             hotRows += batch.rowCount();
@@ -355,11 +356,12 @@ final class TaskRun {
                         List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
             }
         }
+        long rows = all.stream().mapToLong(file -> file.footer().rowCount()).sum();
         awaitMemory(
+                rows,
                 all.stream().mapToLong(file -> file.footer().rowBytes()).max().orElse(0));
         runFragment(new Input.TableRows(job.columns(), List.of(), inputs));
-        return OptionalLong.of(
-                all.stream().mapToLong(file -> file.footer().rowCount()).sum());
+        return OptionalLong.of(rows);
     }
 
     /** Returns how many rows were in the pages that it read. */
@@ -374,7 +376,7 @@ final class TaskRun {
             }
         }
         if (rows > 0) {
-            awaitMemory(reads.stream().mapToLong(FileRead::rowBytes).max().orElse(0));
+            awaitMemory(rows, reads.stream().mapToLong(FileRead::rowBytes).max().orElse(0));
         }
         for (int index = 0; index < reads.size(); index++) {
             try {

@@ -30,6 +30,28 @@ class DeliveryTest {
         assertThat(pool.reservedBytes()).isZero();
     }
 
+    @Test
+    void aReaderThatHasStoppedLeavesRoomForOthers() {
+        stopReaders(4);
+        opened(60_000).admit(LARGE / 2);
+        assertThat(pool.reservedBytes()).isEqualTo(8 << 20);
+    }
+
+    /** Any number of them should leave room. */
+    @Test
+    void expectedFailureOfAReadBehindManyStoppedReaders() {
+        stopReaders(5);
+        assertThatThrownBy(() -> opened(50).admit(LARGE / 2)).hasMessageContaining("retry later");
+    }
+
+    private void stopReaders(int count) {
+        for (int reader = 0; reader < count; reader++) {
+            Delivery stopped = opened(60_000);
+            stopped.admit(LARGE / 2);
+            stopped.rest();
+        }
+    }
+
     private Delivery opened(long timeoutMillis) {
         Delivery delivery = new Delivery(pool, Deadline.afterMillis(timeoutMillis));
         delivery.open();

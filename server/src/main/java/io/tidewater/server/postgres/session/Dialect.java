@@ -166,7 +166,8 @@ final class Dialect implements CatalogRewriter.Context {
                 .mapToObj(at -> lexemes.get(at).parameterNumber())
                 .collect(Collectors.toSet());
         for (int at = 0; at < lexemes.size(); at++) {
-            if (isCastToNumeric(lexemes, at) && !usedOtherwise.contains(lexemes.get(at).parameterNumber())) {
+            if (isCastToNumeric(lexemes, at)
+                    && !usedOtherwise.contains(lexemes.get(at).parameterNumber())) {
                 int index = lexemes.get(at).parameterNumber() - 1;
                 oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), Parameters.UNSPECIFIED));
                 oids.set(
