@@ -79,7 +79,7 @@ final class Rounds {
         return 2 * open.cardinality() <= positions.length;
     }
 
-    /** How far the entries go that have been taken. Between rounds they are a fresh cut. */
+    /** How far the entries go that have been taken. Between rounds they are a fresh cut, of whole batches. */
     long[] positions() {
         return positions;
     }
@@ -171,14 +171,20 @@ final class Rounds {
             }
         }
         for (int index = 0; index < partitions.length; index++) {
+            int partition = partitions[index];
             long through = answer.through()[index];
-            if (through > positions[partitions[index]]) {
-                positions[partitions[index]] = through;
+            // An unproved answer can end within a batch. Only a proof from there on lets the round end.
+            if (positions[partition] != ask.after()[index]) {
+                continue;
+            }
+            if (through > positions[partition]) {
+                positions[partition] = through;
+                open.set(partition);
                 moved = true;
             }
             if (through != NOT_GIVEN && answer.proved()) {
-                open.clear(partitions[index]);
-                stale.clear(partitions[index]);
+                open.clear(partition);
+                stale.clear(partition);
             }
         }
         if (answer.proved()) {

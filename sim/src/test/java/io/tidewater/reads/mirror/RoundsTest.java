@@ -20,6 +20,7 @@ class RoundsTest {
     private static final int PARTITIONS = 9;
     private static final List<String> NODES = List.of("a", "b", "c", "d");
     private static final long LATE = 40;
+    private static final int BATCH_ROWS = 4;
 
     /** A question on its way, and its answer once the node has made it. */
     private record Message(Rounds.Ask ask, Rounds.@Nullable Answer answer, boolean handled) {}
@@ -91,6 +92,41 @@ class RoundsTest {
         assertThat(rounds.isOpen()).isTrue();
     }
 
+    @Test
+    void aPartitionThatIsRefreshedIntoABatchIsAwaitedAgain() {
+        List<Assignment> assignments = Stream.of("a", "b")
+                .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
+                .toList();
+        Rounds rounds = new Rounds(new long[2]);
+        rounds.begin(0);
+        List<Rounds.Ask> first = rounds.due(assignments, 0, 10);
+        rounds.take(first.getFirst(), through(5, true));
+        rounds.refresh();
+        rounds.take(rounds.due(assignments, 1, 10).getFirst(), through(7, false));
+        rounds.take(first.getLast(), through(3, true));
+        assertThat(rounds.isOpen()).isTrue();
+
+        rounds.take(rounds.due(assignments, 2, 10).getFirst(), through(9, true));
+        assertThat(rounds.isOpen()).isFalse();
+        assertThat(rounds.positions()).containsExactly(9, 3);
+    }
+
+    @Test
+    void aProofFromBeforeABatchDoesNotEndARoundWithinIt() {
+        List<String> replicas = List.of("a", "b");
+        Rounds rounds = new Rounds(new long[1]);
+        rounds.begin(0);
+        List<Rounds.Ask> asks = rounds.due(List.of(new Assignment(1, "a", 1, replicas, replicas)), 10, 10);
+        rounds.take(asks.getFirst(), through(7, false));
+        rounds.take(asks.getLast(), through(0, true));
+
+        assertThat(rounds.isOpen()).isTrue();
+    }
+
+    private static Rounds.Answer through(long position, boolean proved) {
+        return new Rounds.Answer(new long[] {position}, proved, new byte[0]);
+    }
+
     private static final class Run {
         private final long seed;
         private final Random random;
@@ -110,7 +146,7 @@ class RoundsTest {
 
         int run(Set<String> frozen) {
             for (long now = 0; now < 4_000; now++) {
-                replicated[random.nextInt(PARTITIONS)] += random.nextInt(3);
+                replicated[random.nextInt(PARTITIONS)] += (long) BATCH_ROWS * random.nextInt(3);
                 if (random.nextInt(200) == 0) {
                     assignments = new ArrayList<>(assignments);
                     assignments.set(random.nextInt(PARTITIONS), place(random.nextInt(NODES.size())));
@@ -158,6 +194,9 @@ class RoundsTest {
                 assertThat(Arrays.compare(new Cut(1, held, 1, Floors.NONE).min(owed), owed))
                         .as("the cut is fresh, seed %d", seed)
                         .isZero();
+                assertThat(Arrays.stream(held))
+                        .as("the cut has whole batches, seed %d", seed)
+                        .allMatch(position -> position % BATCH_ROWS == 0);
             }
         }
 
