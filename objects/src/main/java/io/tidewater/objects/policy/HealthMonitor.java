@@ -36,6 +36,10 @@ final class HealthMonitor {
         health.timed(millis);
     }
 
+    synchronized long delayMillis() {
+        return health.delayMillis();
+    }
+
     synchronized boolean isSlow() {
         return health.isSlow(System.nanoTime());
     }
@@ -107,11 +111,17 @@ final class HealthMonitor {
 
     private void probeOnce() {
         try {
+            long beganMillis = Deadline.nowMillis();
             probe.run();
+            probed(Deadline.nowMillis() - beganMillis);
             answered();
         } catch (AttemptFailure failure) {
             failed(failure);
         }
+    }
+
+    private synchronized void probed(long millis) {
+        health.probed(millis);
     }
 
     private synchronized void publish() {

@@ -18,6 +18,10 @@ final class StoreHealth {
     /** A healthy store has the odd slow request, and a large upload takes long in any case. */
     private static final int SLOW_IN_A_ROW = 4;
 
+    /** A store that takes longer than this for a probe is of no use, and may as well count as down. */
+    private static final long MAX_DELAY_MILLIS = 10_000;
+
+    private long delayMillis;
     private int slowInARow;
     private boolean inDoubt;
     private long doubtSinceNanos;
@@ -53,7 +57,18 @@ final class StoreHealth {
         return inDoubt;
     }
 
+    /** A probe moves no data, so its time is what every request has to wait. */
+    void probed(long millis) {
+        delayMillis = millis < SLOW_MILLIS || millis > MAX_DELAY_MILLIS ? 0 : millis;
+    }
+
+    /** How long the store is known to take before it answers anything. That much silence is no sign of failure. */
+    long delayMillis() {
+        return delayMillis;
+    }
+
     void timed(long millis) {
+        delayMillis = millis < SLOW_MILLIS ? 0 : Math.min(delayMillis, millis);
         slowInARow = millis < SLOW_MILLIS ? 0 : Math.min(SLOW_IN_A_ROW, slowInARow + 1);
     }
 
@@ -65,6 +80,6 @@ final class StoreHealth {
         return inDoubt
                 && (failures == FAILURES_WHEN_DOWN
                         ? nowNanos - doubtSinceNanos >= FAILING_NANOS
-                        : nowNanos - heardNanos >= SILENT_NANOS);
+                        : nowNanos - heardNanos >= SILENT_NANOS + TimeUnit.MILLISECONDS.toNanos(delayMillis));
     }
 }

@@ -131,7 +131,7 @@ public final class StorePolicy implements AutoCloseable {
     private <T> T retry(Request<T> request, Priority priority, Deadline deadline) throws InterruptedException {
         long timeoutMillis = request.mode() == Mode.ONCE
                 ? deadline.remainingMillis()
-                : attemptTimeoutMillis + request.sizeBytes() / PATIENT_BYTES_PER_MILLI;
+                : attemptTimeoutMillis + health.delayMillis() + request.sizeBytes() / PATIENT_BYTES_PER_MILLI;
         AttemptFailure last = null;
         for (long backoffMillis = FIRST_BACKOFF_MILLIS;
                 !deadline.hasPassed();
