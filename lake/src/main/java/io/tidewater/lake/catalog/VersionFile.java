@@ -1,10 +1,12 @@
 package io.tidewater.lake.catalog;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -33,17 +35,20 @@ record VersionFile<T>(Path path, Class<T> type) {
         }
     }
 
-    /** A damaged file is discarded, and so reported once. */
+    /** A damaged file is discarded, and so reported once. One that cannot be read just now stays. */
     Optional<T> read() {
         try {
             if (Files.size(path) > Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR) {
-                throw new IOException("It is too large for this node's heap");
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "It is too large for this node's heap");
             }
             return Optional.of(
                     Records.fromBytes(SideFile.VERSION.unwrap(path.toString(), Files.readAllBytes(path)), type));
         } catch (NoSuchFileException _) {
             return Optional.empty();
-        } catch (IOException | TidewaterException e) {
+        } catch (IOException e) {
+            Trouble.report("Reading " + path, e);
+            return Optional.empty();
+        } catch (TidewaterException | UncheckedIOException e) {
             Trouble.report("Reading " + path, e);
             delete();
             return Optional.empty();
