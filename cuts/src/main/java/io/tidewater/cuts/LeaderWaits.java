@@ -8,6 +8,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.stage.DerivedStages;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,10 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Waits on the partitions that this node leads. They are woken by the stages' own news, never by polling. */
 final class LeaderWaits {
     private static final int MAX_WAITERS = 200_000;
+    private static final long REFRESH_MILLIS = 1_000;
 
-    /** Its marks were checked in {@code incarnation}. A later one may have lost them, and its figures pass them all. */
-    private record Waiter(
-            List<Token.Mark> marks, long incarnation, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
+    private record Waiter(List<Token.Mark> marks, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
 
     private record Watcher(CompletableFuture<Empty> done) {}
 
@@ -78,17 +79,17 @@ final class LeaderWaits {
         if (done.isDone()) {
             return done;
         }
-        long incarnation = cluster.state().incarnation();
         // The log checks each mark against its epoch's end before any figure is compared with it.
-        sources.logs()
-                .await(marks, stage.equals(Stage.ACCEPTED) ? Level.ACCEPTED : Level.REPLICATED, deadline)
+        Level level = stage.equals(Stage.ACCEPTED) ? Level.ACCEPTED : Level.REPLICATED;
+        requireIssued(tableId, marks, deadline)
+                .thenCompose(_ -> sources.logs().await(marks, level, deadline))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         done.completeExceptionally(failure);
                     } else if (stage.isInLog()) {
                         done.complete(Empty.VALUE);
                     } else {
-                        enlist(tableId, new Waiter(marks, incarnation, stage, deadline, done));
+                        enlist(tableId, new Waiter(marks, stage, deadline, done));
                     }
                 });
         return done;
@@ -107,6 +108,38 @@ final class LeaderWaits {
         return served.isEmpty()
                 ? await(tableId, marks, stage, deadline).thenApply(_ -> List.of())
                 : await(tableId, served, stage, deadline).thenApply(_ -> byServed.getOrDefault(false, List.of()));
+    }
+
+    /**
+     * A later epoch than this node knows is usually a new leader's. If the controller has not issued it either, it is from
+     * another restore of the same backup.
+     */
+    private CompletableFuture<Void> requireIssued(long tableId, List<Token.Mark> marks, Deadline deadline) {
+        if (unissued(cluster.state(), tableId, marks).isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
+            if (failure != null) {
+                throw notLeader();
+            }
+            unissued(fresh, tableId, marks).ifPresent(mark -> {
+                throw new TidewaterException(
+                        ErrorCode.POSITION_LOST,
+                        "Position %s of partition %d is lost: it is not in the backup that this cluster was restored from"
+                                .formatted(Position.describe(mark.position()), mark.partition()));
+            });
+            return null;
+        });
+    }
+
+    private static Optional<Token.Mark> unissued(ClusterState state, long tableId, List<Token.Mark> marks) {
+        TablePlacement table = state.tables().get(tableId);
+        return table == null
+                ? Optional.empty()
+                : marks.stream()
+                        .filter(mark -> Position.epoch(mark.position())
+                                > table.assignments().get(mark.partition()).epoch())
+                        .findFirst();
     }
 
     /** Only the log's thread knows whether a mark of an earlier epoch survived. */
@@ -192,11 +225,9 @@ final class LeaderWaits {
         Map<Stage, DerivedStages.@Nullable Progress> figures = new HashMap<>();
         List<Stage> stages = placement == null ? List.of() : Stage.allOf(placement.definition());
         stages.forEach(stage -> figures.put(stage, stage.isInLog() ? null : sources.progress(tableId, stage)));
-        long incarnation = cluster.state().incarnation();
         List<Waiter> passed = new ArrayList<>();
         for (Waiter waiter : table.waiters.toArray(new Waiter[0])) {
             if (placement == null
-                    || waiter.incarnation() != incarnation
                     || !figures.containsKey(waiter.stage())
                     || waiter.marks().stream()
                             .anyMatch(

@@ -3,7 +3,9 @@ package io.tidewater.cuts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class LeaderWaitsTest {
@@ -29,16 +32,16 @@ class LeaderWaitsTest {
             "knownBoundary", new long[1]));
 
     @Test
-    void aWaitFromBeforeARestoreIsNotPassedByTheNewEpochs() {
+    void anEpochIsLostOnlyIfTheControllerHasNotIssuedItEither() {
         answers.put("state", stateOf(1));
-        LeaderWaits waits = waits();
-        CompletableFuture<?> before = awaitDurable(waits, Position.of(1, 5));
-        assertThat(before).isNotDone();
-
-        answers.put("state", stateOf(2));
         answers.put("knownBoundary", new long[] {Position.of(20_001, 1)});
-        assertThat(awaitDurable(waits, Position.of(20_001, 1))).isCompleted();
-        assertThat(before).isCompletedExceptionally();
+
+        answers.put("refresh", CompletableFuture.completedFuture(stateOf(20_000)));
+        assertThat(codeOf(awaitDurable(waits(), Position.of(20_001, 1)))).isEqualTo(ErrorCode.POSITION_LOST);
+        answers.put("refresh", CompletableFuture.failedFuture(new TimeoutException()));
+        assertThat(codeOf(awaitDurable(waits(), Position.of(20_001, 1)))).isEqualTo(ErrorCode.NOT_LEADER);
+        answers.put("refresh", CompletableFuture.completedFuture(stateOf(20_001)));
+        assertThat(awaitDurable(waits(), Position.of(20_001, 1))).isCompleted();
     }
 
     @Test
@@ -81,13 +84,17 @@ class LeaderWaitsTest {
         return waits.await(1, List.of(new Token.Mark(1, 0, position)), Stage.DURABLE, Deadline.afterMillis(60_000));
     }
 
-    private static ClusterState stateOf(long incarnation) {
+    private static ErrorCode codeOf(CompletableFuture<?> wait) {
+        return TidewaterException.from(wait.exceptionNow()).code();
+    }
+
+    private static ClusterState stateOf(int epoch) {
         TablePlacement table = new TablePlacement(
                 new TableDefinition(1, "t", 1, 1, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of()),
-                List.of(new Assignment(1, "n1", 1, List.of("n1"), List.of("n1"))),
+                List.of(new Assignment(epoch, "n1", 1, List.of("n1"), List.of("n1"))),
                 "n1",
                 1);
-        return new ClusterState(incarnation, incarnation, Map.of(), Map.of(1L, table));
+        return new ClusterState(epoch, 1, Map.of(), Map.of(1L, table));
     }
 
     private <T> T fake(Class<T> type) {
