@@ -8,14 +8,13 @@
 
 **Fix.** There are two guards. A node whose store settings have changed compares the table versions that it has saved with the store's pointers, and does not join if one has gone back.
 That misses a store that goes back under the same name, and the last 10 s before a crash. So the sealer also tells a lost race from a seal that starts beyond the catalog's end,
-names that in `system.failures`, and tries only once a second.
+names that in `system.failures`, and tries only once a second. From then on the node refuses writes to that table, which the first fix went on acknowledging.
 
 The first guard is not used at every start. It would cost each node a GET for each table, and one old pointer would keep the whole cluster from starting.
 
 **Cost.** One GET for each table on each node, after a change of store settings.
 
-**What is left.** Under the second guard the partition still takes replicated rows until its backlog is full, as in an outage of the store.
+**What no fix reaches.** A store can go back at any moment, and a `replicated` write does not ask it. So writes are acknowledged until the next seal. They stay in the logs, and become
+durable once the store is put right.
 
-**Test.** `HandoffTest.aStoreThatHasGoneBackIsNoticedByTheFolderAndByTheLog`.
-
-**Expected to fail**, for what is left: `OldStoreTest.expectedFailureOfAWriteToAPartitionWhoseStoreHasGoneBack`.
+**Tests.** `HandoffTest.aStoreThatHasGoneBackIsNoticedByTheFolderAndByTheLog` and `OldStoreTest.writesAreRefusedWhileTheStoreHasGoneBack`.

@@ -13,12 +13,15 @@ That protects clients of earlier releases too, which having the client send its 
 
 New table IDs would close all of this without a clock. But object names, keys' rights and every token have the ID, and the manual promises that those come back.
 
-**What is left.** Field IDs index arrays, so they cannot follow the clock. An ID is reused if over 1,000 columns were added after the backup. Two restores of one backup have different gaps, and their
-new columns collide about once in 1,000 for each column added.
+Field IDs index arrays, so they cannot follow the clock. An ID is reused if over 1,000 columns were added after the backup, and the new columns of two restores collide about once in 1,000.
+So the Java client now also sends a fingerprint of its columns' IDs and names with each write, and a table that has never had those columns refuses it. A schema's version would not do:
+a client that outlives two restores of one backup has a lost version, and the right columns. A leader that does not know a fingerprint asks the controller before it refuses.
+
+**What is left.** Java clients before 0.4.0 have only the gap. Their writes hold nothing but field IDs and types, so a stale one is byte for byte a valid one, and no node can tell them apart.
 
 **Cost.** One more schema in each table for each restore, which counts toward the cluster's capacity. Checking a batch of such a table allocates up to 8 KB more for each restore.
-A batch that is written over HTTP is copied once more, to carry its long version.
+A batch that is written over HTTP is copied once more, to carry its long version. A native write has four more bytes.
 
-**Tests.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
+**Tests.** `RestoredColumnsTest`, `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart`, `expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup`.

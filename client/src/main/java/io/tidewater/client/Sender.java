@@ -192,7 +192,9 @@ final class Sender implements Router.Follower {
                 window.hold().incarnation(),
                 write.level(),
                 ATTEMPT_MILLIS,
-                write.batch().rows());
+                write.batch().rows(),
+                "",
+                table.schema().fingerprint());
         callLeader(
                 ClientProtocol.WRITE,
                 request,

@@ -157,6 +157,9 @@ final class FakeCluster implements AutoCloseable {
 
     private synchronized WriteAck write(int node, WriteRequest request) {
         ModelPartition partition = of(request.producer());
+        if (request.columns() != ModelPartition.SCHEMA.fingerprint()) {
+            throw partition.refusal(ErrorCode.INVALID_ROW);
+        }
         if (node != leader) {
             misdirectedWrites.incrementAndGet();
             throw partition.refusal(ErrorCode.NOT_LEADER);

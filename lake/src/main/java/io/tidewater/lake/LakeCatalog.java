@@ -86,6 +86,11 @@ final class LakeCatalog implements Catalog {
     }
 
     @Override
+    public boolean lacksDurableRows(long tableId) {
+        return roles.hasGap(tableId);
+    }
+
+    @Override
     public void sealNow(long tableId) {
         roles.withSealer(tableId, TableSealer::sealNow);
     }

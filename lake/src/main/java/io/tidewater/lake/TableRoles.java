@@ -82,6 +82,11 @@ final class TableRoles implements AutoCloseable {
         return table == null ? "" : table.sealer().error();
     }
 
+    boolean hasGap(long tableId) {
+        Attendance table = tables.get(tableId);
+        return table != null && table.sealer().hasGap();
+    }
+
     synchronized void update(ClusterState state) {
         if (closed) {
             return;

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
@@ -17,9 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OldStoreTest {
-    /** A known issue: the write should be refused, since the node has found that no row of its partition can become durable. */
     @Test
-    void expectedFailureOfAWriteToAPartitionWhoseStoreHasGoneBack(@TempDir Path directory) throws IOException {
+    void writesAreRefusedWhileTheStoreHasGoneBack(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
                 StoreClient client = new StoreClient(
                         new Settings(Map.of(
@@ -33,16 +33,10 @@ class OldStoreTest {
             ObjectStore store = client.store();
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 1)");
             write(cluster, "durable");
-            Map<String, byte[]> old = new HashMap<>();
-            for (ObjectStore.Entry entry : store.list("", "", soon())) {
-                if (entry.key().endsWith("/pointer")) {
-                    old.put(
-                            entry.key(),
-                            store.get(entry.key(), soon()).orElseThrow().bytes());
-                }
-            }
+            Map<String, byte[]> old = pointersIn(store);
             write(cluster, "durable");
             IntStream.range(0, 3).forEach(cluster::stop);
+            Map<String, byte[]> current = pointersIn(store);
             old.forEach((key, bytes) -> store.put(key, bytes, soon()));
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
@@ -51,8 +45,30 @@ class OldStoreTest {
                     .toString()
                     .contains("lacks rows that were durable"));
 
-            assertThat(write(cluster, "replicated")).isEqualTo("replicated");
+            JsonNode refusal =
+                    cluster.write(0, "t", "timeout_ms=120000", "{\"id\": 1}").error(503, "UNAVAILABLE");
+            assertThat(refusal.get("message").asText()).contains("lacks rows");
+            assertThat(refusal.get("outcome").asText()).isEqualTo("not_written");
+
+            IntStream.range(0, 3).forEach(cluster::stop);
+            current.forEach((key, bytes) -> store.put(key, bytes, soon()));
+            IntStream.range(0, 3).forEach(cluster::start);
+            IntStream.range(0, 3).forEach(cluster::awaitServing);
+            assertThat(write(cluster, "durable")).isEqualTo("durable");
+            assertThat(cluster.sql(0, "SELECT count(*) FROM t").get("rows")).hasToString("[[4]]");
         }
+    }
+
+    private static Map<String, byte[]> pointersIn(ObjectStore store) {
+        Map<String, byte[]> pointers = new HashMap<>();
+        for (ObjectStore.Entry entry : store.list("", "", soon())) {
+            if (entry.key().endsWith("/pointer")) {
+                pointers.put(
+                        entry.key(),
+                        store.get(entry.key(), soon()).orElseThrow().bytes());
+            }
+        }
+        return pointers;
     }
 
     private static String write(InProcessCluster cluster, String level) {

@@ -20,6 +20,8 @@ import java.util.regex.Pattern;
  * @param incarnation if it is not 0, no other incarnation of the cluster takes the rows. A restore can lose the fence that
  *     would have stopped them
  * @param bookmark if it is not empty, it is stored with the batch, and status calls give it until a later batch has another
+ * @param columns if it is not 0, the {@code Schema.fingerprint} that the batch was built for. A table that has never had those
+ *     columns refuses it, since a restored backup can give their field IDs to others
  */
 public record WriteRequest(
         long tableId,
@@ -31,16 +33,18 @@ public record WriteRequest(
         Level level,
         int timeoutMillis,
         ColumnBatch batch,
-        String bookmark) {
+        String bookmark,
+        int columns) {
     public static final int MAX_PRODUCER_BYTES = 256;
 
     private static final Pattern BOOKMARK = Pattern.compile("[!-~]{1,512}");
+    private static final int HAS_COLUMNS = 0x10;
     private static final int HAS_BOOKMARK = 0x20;
     private static final int HAS_INCARNATION = 0x40;
 
     /**
-     * The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. An incarnation
-     * and a bookmark, with a 16-bit length, follow the level, in whose byte a bit announces each.
+     * The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. An incarnation,
+     * a bookmark with a 16-bit length, and the columns follow the level, in whose byte a bit announces each.
      */
     public static final Codec<WriteRequest> CODEC = new Codec<>() {
         private final Level[] levels = Level.values();
@@ -53,12 +57,16 @@ public record WriteRequest(
             out.writeLong(request.sequence).writeInt(request.generation);
             out.writeByte(request.level.ordinal()
                     | (request.incarnation == 0 ? 0 : HAS_INCARNATION)
-                    | (request.bookmark.isEmpty() ? 0 : HAS_BOOKMARK));
+                    | (request.bookmark.isEmpty() ? 0 : HAS_BOOKMARK)
+                    | (request.columns == 0 ? 0 : HAS_COLUMNS));
             if (request.incarnation != 0) {
                 out.writeLong(request.incarnation);
             }
             if (!request.bookmark.isEmpty()) {
                 out.writeShort(request.bookmark.length()).writeCharSequence(request.bookmark, UTF_8);
+            }
+            if (request.columns != 0) {
+                out.writeInt(request.columns);
             }
             out.writeInt(request.timeoutMillis);
             out.writeBytes(request.batch.bytes().asByteBuffer());
@@ -76,6 +84,7 @@ public record WriteRequest(
             String bookmark = (level & HAS_BOOKMARK) == 0
                     ? ""
                     : in.readCharSequence(in.readUnsignedShort(), UTF_8).toString();
+            int columns = (level & HAS_COLUMNS) == 0 ? 0 : in.readInt();
             return new WriteRequest(
                     tableId,
                     partition,
@@ -83,10 +92,11 @@ public record WriteRequest(
                     sequence,
                     generation,
                     incarnation,
-                    levels[level & ~(HAS_INCARNATION | HAS_BOOKMARK)],
+                    levels[level & ~(HAS_INCARNATION | HAS_BOOKMARK | HAS_COLUMNS)],
                     in.readInt(),
                     ColumnBatch.of(ByteBufUtil.getBytes(in)),
-                    bookmark);
+                    bookmark,
+                    columns);
         }
     };
 
@@ -95,6 +105,21 @@ public record WriteRequest(
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST, "A bookmark has at most 512 visible ASCII characters");
         }
+    }
+
+    /** A write that does not say which columns it was built for. */
+    public WriteRequest(
+            long tableId,
+            int partition,
+            String producer,
+            long sequence,
+            int generation,
+            long incarnation,
+            Level level,
+            int timeoutMillis,
+            ColumnBatch batch,
+            String bookmark) {
+        this(tableId, partition, producer, sequence, generation, incarnation, level, timeoutMillis, batch, bookmark, 0);
     }
 
     /** A write without a bookmark. */
@@ -138,13 +163,24 @@ public record WriteRequest(
                         level,
                         timeoutMillis,
                         batch,
-                        bookmark);
+                        bookmark,
+                        columns);
     }
 
     /** This write, with the time that it has left. */
     public WriteRequest within(int millis) {
         return new WriteRequest(
-                tableId, partition, producer, sequence, generation, incarnation, level, millis, batch, bookmark);
+                tableId,
+                partition,
+                producer,
+                sequence,
+                generation,
+                incarnation,
+                level,
+                millis,
+                batch,
+                bookmark,
+                columns);
     }
 
     public boolean hasProducer() {

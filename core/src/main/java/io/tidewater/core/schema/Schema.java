@@ -17,6 +17,16 @@ public record Schema(int version, List<Column> columns, int lastFieldId) {
                 .reduce((first, later) -> Identifiers.same(later.name(), name) ? later : first);
     }
 
+    /** Stands for the columns' field IDs and names, and is never 0. It is the same in every release. */
+    public int fingerprint() {
+        int hash = 1;
+        for (Column column : columns) {
+            hash = (hash * 0x9E3779B1 + column.fieldId()) * 0x9E3779B1
+                    + column.name().hashCode();
+        }
+        return hash == 0 ? 1 : hash;
+    }
+
     public Optional<Column> find(int fieldId) {
         for (Column column : columns) {
             if (column.fieldId() == fieldId) {

@@ -92,6 +92,18 @@ class ConnectionTest {
     }
 
     @Test
+    void aNodeOfAnotherProtocolIsRefusedWithBothVersions() {
+        int own = Hello.ofNode("n1", "key").protocolVersion();
+        for (int other : new int[] {own - 1, own + 1}) {
+            Connection connection = new Connection(network, address, new Hello(other, "n2", "key", null));
+
+            assertThat(problemOf(connection.call(ECHO, new Text("x"), 60_000)).message())
+                    .contains("protocol %d to nodes, and node n2 speaks %d. Run one release".formatted(own, other));
+        }
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
     void aFailureSaysWhetherTheRequestCanHaveArrived() {
         Problem refused =
                 problemOf(new Connection(network, address, Hello.ofClient("other")).call(ECHO, new Text("x"), 60_000));

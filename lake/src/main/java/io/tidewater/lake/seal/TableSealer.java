@@ -76,13 +76,15 @@ public final class TableSealer implements AutoCloseable {
     private final AtomicBoolean idle = new AtomicBoolean();
     private volatile boolean closed;
 
+    /** Only the task writes it. */
+    private volatile Change.@Nullable Span gap;
+
     /** Given, and not yet seen by the task. */
     private final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
 
     // Owned by the task.
     private final SealQueue queue;
     private @Nullable TablePlacement placement;
-    private Change.@Nullable Span gap;
     private boolean awaitsPlace;
 
     /** Held only during a step, unless a seal takes it over. */
@@ -115,6 +117,11 @@ public final class TableSealer implements AutoCloseable {
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Whether the catalog ends before rows that the log has had as durable. */
+    public boolean hasGap() {
+        return gap != null;
     }
 
     public void sealNow() {
@@ -230,7 +237,8 @@ public final class TableSealer implements AutoCloseable {
                                     span.partition(),
                                     Position.describe(span.from().position()))));
         });
-        if (gap != null && !SealQueue.startsBeyond(root, gap)) {
+        Change.Span known = gap;
+        if (known != null && !SealQueue.startsBeyond(root, known)) {
             gap = null;
             matching.succeeded();
         }

@@ -54,6 +54,9 @@ public final class WriteGateway implements RowWriter {
     /** How long a status call waits for its fence to reach the store, which it can do without. */
     private static final long FENCE_MILLIS = 2_000;
 
+    /** Only an operator can mend a store that has gone back. */
+    private static final long OLD_STORE_HINT_MILLIS = 5_000;
+
     private static final Method<ForwardedWrite, WriteAck> FORWARD =
             new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC).withDetours();
     private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS = Method.of(
@@ -94,13 +97,16 @@ public final class WriteGateway implements RowWriter {
 
     /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
     public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest given, Access access) {
+        if (given.columns() != 0 && !hasHad(table, given.columns())) {
+            return refuseColumns(table, given, access);
+        }
         verify(table, given, access);
         WriteRequest request = given.by(access.principal());
         if (request.level() != Level.DURABLE) {
-            return logs.append(request);
+            return append(request);
         }
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-        return logs.append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+        return append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline));
     }
 
     /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */
@@ -176,7 +182,45 @@ public final class WriteGateway implements RowWriter {
         requireLeaseAsLeader();
         return write.refusalUnder(cluster.state())
                 .map(refusal -> CompletableFuture.<WriteAck>failedFuture(refusal.toException()))
-                .orElseGet(() -> logs.append(write.request()));
+                .orElseGet(() -> append(write.request()));
+    }
+
+    private CompletableFuture<WriteAck> append(WriteRequest request) {
+        if (catalog.lacksDurableRows(request.tableId())) {
+            return CompletableFuture.failedFuture(Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "The object store lacks rows of this table that were durable, so no later one can be. See system.failures")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .withRetryAfterMillis(OLD_STORE_HINT_MILLIS)
+                    .toException());
+        }
+        return logs.append(request);
+    }
+
+    private static boolean hasHad(TableDefinition table, int columns) {
+        return table.schemas().reversed().stream().anyMatch(schema -> schema.fingerprint() == columns);
+    }
+
+    /** The client may have heard of a change before this node. It then sends the batch again, so that none overtakes another. */
+    private CompletableFuture<WriteAck> refuseColumns(TableDefinition table, WriteRequest request, Access access) {
+        return CompletableFuture.completedFuture(table)
+                .thenCompose(_ -> {
+                    access.require(Access.Right.WRITE, table);
+                    return cluster.refresh(Deadline.afterMillis(request.timeoutMillis()));
+                })
+                .thenApply(fresh -> hasHad(fresh.table(table.id()).definition(), request.columns())
+                        ? Problem.of(ErrorCode.NOT_LEADER, "This node has only just heard of the table's columns")
+                        : Problem.of(
+                                ErrorCode.INVALID_ROW,
+                                "Table %s has been restored from a backup that lacks this producer's columns. Look it up again"
+                                        .formatted(table.name())))
+                .handle((problem, failure) -> {
+                    throw (failure == null
+                                    ? problem
+                                    : TidewaterException.from(failure).problem())
+                            .withOutcome(Outcome.NOT_WRITTEN)
+                            .toException();
+                });
     }
 
     /** There is no retry hint, so the forwarding node tries again by itself, here or at the next leader. */

@@ -63,6 +63,11 @@ public interface Catalog {
     /** Someone waits for rows that this node leads and has replicated to become durable: seals them at once. */
     void sealNow(long tableId);
 
+    /** Whether this node has found that the store has gone back behind its logs, so that no further row can become durable. */
+    default boolean lacksDurableRows(long tableId) {
+        return false;
+    }
+
     /** Why this node's last attempt to make a table's rows durable failed, or empty. */
     default String sealingError(long tableId) {
         return "";
