@@ -123,7 +123,7 @@ MIRROR_BUGS = {
 
 RESTORE_BUGS = {
     "restores-over-other-voters": ("Founding", "found.voters().equals(voters)", "true"),
-    "restores-without-proof": ("Founding", "succeeded > voters.size() / 2", "true"),
+    "restores-without-proof": ("Founding", "!found.places().entrySet().containsAll(places.entrySet())", "false"),
     "restore-does-not-listen": ("Founding", "claimed && clockMillis.getAsLong() < dueMillis", "false"),
     "restore-outruns-leases": ("Founding", "restoring ? times.outlastMillis() : 0", "0"),
     "record-is-read-once": ("RecordKeeper", "|| nowMillis >= checkAtMillis", ""),

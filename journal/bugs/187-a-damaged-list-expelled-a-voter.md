@@ -9,10 +9,8 @@
 **Fix.** The voters are fixed for a cluster's life, so the file is deleted at each start, and the list comes from the settings and the checksummed log. That would let
 a changed `cluster.voters` change the quorum with no joint step. So the folder has a checked list of its own, and a voter whose settings differ from it says so and takes no part.
 
+A log of an earlier release may already hold a wrong list. A leader that finds one has Ratis change it to the settings' by a joint step.
+
 **Cost.** One more file in `control/`.
 
-**Not done.** A cluster whose log already holds a wrong list is not mended.
-
-**Tests.** `VoterDiskTest.aFlippedBitInOneVotersListExpelsNobody` and `aVoterDoesNotTakeOtherVotersFromItsSettings`.
-
-**Expected to fail**, for what is left: `VoterDiskTest.expectedFailureOfAVoterThatTheLogHasAlreadyExpelled`.
+**Tests.** `VoterDiskTest.aFlippedBitInOneVotersListExpelsNobody`, `aVoterDoesNotTakeOtherVotersFromItsSettings` and `aVoterThatTheLogHasAlreadyExpelledIsTakenBack`.

@@ -9,10 +9,10 @@
 **Fix.** Telling the old run to stop is not enough, since it may reach only the store. So the controller notes each run that one at another address displaces, the cluster's record
 names it, and the record renews no lease of such a run. Until a lease's time after the store has that record, every change waits its full time.
 
-**Cost.** For about 11 s after a node has moved to another address, a change of definitions or keys takes 11 s. The record and the controller's state have a new field.
+At first a new run at the same address was taken for proof that the old one had ended. That is false if the address has moved to another machine. Each member now has its
+[place](108-a-copy-replaced-a-live-cluster.md), and only a run at the same place ends another.
 
-**What is left.** A new run at the same address is taken for proof that the old one has ended. That is false if the address has moved to another machine while the old one lives.
+**Cost.** For about 11 s after a node has come back at another address, on another machine, in a new container or after a reboot, a change of definitions or keys takes 11 s.
+The record and the controller's state have new fields. On systems other than Linux the address must still do.
 
-**Test.** `IdentityTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain`.
-
-**Expected to fail**, for what is left: `IdentityTest.expectedFailureOfARevocationWhileARunLivesOnWithoutItsAddress`.
+**Tests.** `IdentityTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain` and `aRevocationWaitsForARunWhoseAddressHasMovedToAnotherMachine`.

@@ -8,6 +8,6 @@
 
 **Fix.** The version follows the clock at a restore, as epochs do. That needs no change in clients, so old ones gain too.
 
-**What is left.** Each restore also leaps by 18 hours' worth of versions. By reading, going back to an older backup within that time, after restoring a backup of a restored cluster, still starts lower.
+At first each restore also leapt by 18 hours' worth of versions, so [going back to an older backup](token-of-a-later-restore-is-never-lost.md) still started lower. The leap is now 4 seconds' worth.
 
 **Test.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`.

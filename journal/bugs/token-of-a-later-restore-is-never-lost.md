@@ -1,4 +1,4 @@
-# After going back to an older backup, lost tokens never get `POSITION_LOST`
+# After going back to an older backup, lost tokens never got `POSITION_LOST`
 
 **Found by** an independent tester (a model), on backup and restore. 0.3.0 has it too.
 
@@ -6,6 +6,9 @@
 
 **Cause.** B's epochs are five and a half hours ahead of the clock, and a leader takes a position of a later epoch for a sign that it has been replaced.
 
-**Not fixed.** No fix was tried, for lack of time. The leader would have to ask the controller whether such an epoch was ever issued.
+**Fix.** A leader that is shown an epoch beyond its state's asks the controller. If that has not issued the epoch either, the position is lost.
+Versions, incarnations and schema versions no longer follow the epochs, but the clock, so they rise from one restore to the next in any order, and Java clients take the new routes.
 
-**Test.** `RestoredNumbersTest.expectedFailureOfTheEpochsOfAnOlderBackupAfterThatOfARestoredCluster` shows the numbering, not the answers.
+**Cost.** One call to the controller for a token that a leader hears of before it hears that it has been replaced.
+
+**Tests.** `LeaderWaitsTest.anEpochIsLostOnlyIfTheControllerHasNotIssuedItEither` and `RestoredNumbersTest.anOlderBackupStartsAboveTheVersionsOfARestoredClustersBackup`.

@@ -61,6 +61,7 @@ public final class ControlPart implements AutoCloseable {
      * @param waitingFor what keeps this node from being registered and in touch, if anything; it follows "Waiting for"
      * @param leaseTrouble likewise, what keeps it from serving clients
      * @param votingTrouble likewise, what keeps this voter from counting toward the quorum
+     * @param cutOff whether the controller is known to go on without this node, whose routes are then out of date
      */
     public record Description(
             List<String> voters,
@@ -69,18 +70,25 @@ public final class ControlPart implements AutoCloseable {
             long version,
             @Nullable String waitingFor,
             @Nullable String leaseTrouble,
-            @Nullable String votingTrouble) {}
+            @Nullable String votingTrouble,
+            boolean cutOff) {}
 
     private final List<String> voters;
     private final Joining joining;
     private final ControllerLink link;
+    private final RecordCheck recordCheck;
     private final @Nullable ControllerService service;
 
     private ControlPart(
-            List<String> voters, Joining joining, ControllerLink link, @Nullable ControllerService service) {
+            List<String> voters,
+            Joining joining,
+            ControllerLink link,
+            RecordCheck recordCheck,
+            @Nullable ControllerService service) {
         this.voters = voters;
         this.joining = joining;
         this.link = link;
+        this.recordCheck = recordCheck;
         this.service = service;
     }
 
@@ -97,8 +105,7 @@ public final class ControlPart implements AutoCloseable {
             LongSupplier logIncarnation) {
         return start(
                 context,
-                self,
-                Place.of(listening),
+                self.at(Place.of(listening)),
                 store,
                 tables,
                 logIncarnation,
@@ -108,7 +115,6 @@ public final class ControlPart implements AutoCloseable {
     static ControlPart start(
             NodeContext context,
             Member self,
-            String place,
             ObjectStore store,
             Supplier<DurableTables> tables,
             LongSupplier logIncarnation,
@@ -117,20 +123,21 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        Joining joining = new Joining(context, store, tables, voters, place);
+        Joining joining = new Joining(context, store, tables, voters);
         CompletableFuture<Identity> seated = joining.proved();
+        RecordCheck recordCheck = new RecordCheck(store, self);
         ControllerLink link = new ControllerLink(
                 voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER),
                 context.peers(),
                 voters,
                 logIncarnation,
-                new RecordCheck(store, self.runId()));
+                recordCheck);
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
-            service = new ControllerService(context, voters, store, tables, times, link::holdsLease);
+            service = new ControllerService(context, voters, store, tables, times, self.place(), link::holdsLease);
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         link.reportMemory(context.memoryBytes());
@@ -148,7 +155,7 @@ public final class ControlPart implements AutoCloseable {
                         "definitions_lease",
                         "1 if this node can prove its tables and keys current, and so serves clients",
                         () -> link.holdsLease() ? 1 : 0);
-        return new ControlPart(voters, joining, link, service);
+        return new ControlPart(voters, joining, link, recordCheck, service);
     }
 
     public Cluster cluster() {
@@ -190,7 +197,8 @@ public final class ControlPart implements AutoCloseable {
                 state.version(),
                 unproved != null ? unproved : link.waitingFor(),
                 link.leaseTrouble(),
-                service == null ? null : service.votingTrouble());
+                service == null ? null : service.votingTrouble(),
+                recordCheck.isLeftBehind(state.version()));
     }
 
     /** Opaque values by name. They are replicated, stored and restored as table definitions are. */

@@ -55,6 +55,7 @@ final class ControllerService implements AutoCloseable {
             ObjectStore store,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
+            String place,
             BooleanSupplier holdsLease) {
         this.context = context;
         this.voters = voters;
@@ -72,6 +73,7 @@ final class ControllerService implements AutoCloseable {
                 store,
                 tables,
                 times,
+                place,
                 holdsLease,
                 thread,
                 () -> tickWithin(Controller.TICK_MILLIS));

@@ -58,6 +58,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             ObjectStore store,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
+            String place,
             BooleanSupplier holdsLease,
             Executor thread,
             Runnable hurry) {}
@@ -81,6 +82,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     /** When the keeper last began a look at the record that has ended, with an answer or without. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
 
+    private volatile Map<String, String> forgottenPlaces = Map.of();
     private volatile @Nullable String storeTrouble;
     private volatile boolean ended;
 
@@ -135,7 +137,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
-            controller.awaitRecord(mayBeReplaced());
+            controller.awaitRecord(mayBeReplaced() || invitesRestore());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -240,6 +242,21 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
+    public boolean hasLeftPlaces(ControlState current) {
+        return isAway(current)
+                || current.ledger().places().entrySet().stream().anyMatch(vouched -> {
+                    Member voter = current.members().get(vouched.getKey());
+                    return voter != null && !voter.place().equals(vouched.getValue());
+                });
+    }
+
+    @Override
+    public void placesForgotten(Map<String, String> places) {
+        forgottenPlaces = places;
+        around.thread().execute(() -> handle(current -> current.placesForgotten(places)));
+    }
+
+    @Override
     public long prepareFounding(ClusterRecord stored, @Nullable String objection) {
         return call(current -> CompletableFuture.completedFuture(current.prepareFounding(stored, objection)));
     }
@@ -296,6 +313,17 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         return nowMillis() - lookedAtMillis >= DefinitionsLease.MILLIS
                 && !around.holdsLease().getAsBoolean()
                 && !around.store().isKnownDown();
+    }
+
+    /** Empty voters restore unasked if they hold all the places that the store vouches for, so a leader must hold one. */
+    private boolean invitesRestore() {
+        return isAway(state) && !forgottenPlaces.equals(state.ledger().places());
+    }
+
+    private boolean isAway(ControlState current) {
+        Map<String, String> vouched = current.ledger().places();
+        return !vouched.isEmpty()
+                && !around.place().equals(vouched.get(around.context().nodeId()));
     }
 
     private void keepRecord() {

@@ -12,9 +12,25 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
+    @Test
+    void aNodeLearnsFromTheStoreThatTheControllerGoesOnWithoutIt() {
+        startWithTable();
+        nodes.start(List.of("n4", "n5"));
+        get(nodes.cluster("n4").refresh(soon()));
+        get(nodes.cluster("n5").refresh(soon()));
+        try (ControlPart alone = nodes.cutOff("n4")) {
+            await("the record has it", () -> nodes.record().downNodes().contains("n4"));
+            nodes.kill(TestCluster.VOTERS);
+
+            await("it knows", () -> alone.describe().cutOff());
+            assertThat(nodes.part("n5").describe().cutOff()).isFalse();
+        }
+    }
+
     @Test
     void theControllersOwnLeaderIsReplacedWithoutTheStoreAndGetsItsShareBack() {
         ClusterState before = startWithTable();
@@ -100,6 +116,8 @@ class FailoverTest extends ClusterFixture {
         nodes.kill("n4");
         nodes.awaitState("n4 is down", state -> state.members().get("n4").state() == Member.State.DOWN);
         get(nodes.part("n1").remove("n4", soon()));
+        get(nodes.part("n1").remove("n4", soon()));
+        assertFails(nodes.part("n1").remove("n44", soon()), ErrorCode.NOT_FOUND, "No node has ID n44");
 
         assertThat(nodes.current().members()).containsOnlyKeys(VOTERS);
     }

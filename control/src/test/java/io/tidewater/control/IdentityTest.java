@@ -77,6 +77,18 @@ class IdentityTest extends ClusterFixture {
     }
 
     @Test
+    void noClusterBeginsUnderAPrefixThatOtherEnginesWouldMisread() {
+        nodes.otherStores.put("n1", new MemoryObjectStore() {
+            @Override
+            public String locationOf(String key) {
+                return "s3://memory/a#b/" + key;
+            }
+        });
+        nodes.start("n1");
+        nodes.awaitWaitingFor("n1", "store.prefix cannot hold");
+    }
+
+    @Test
     void aFolderOfAnotherClusterStaysOutEvenWhileTheStoreIsDown() throws IOException {
         startWithTable();
         try (TestCluster other = new TestCluster(root.resolve("other"))) {
@@ -222,34 +234,30 @@ class IdentityTest extends ClusterFixture {
         }
     }
 
-    /** A known issue: the revocation should wait for the old run, but a new one at its address passes for its end. */
     @Test
-    void expectedFailureOfARevocationWhileARunLivesOnWithoutItsAddress() {
+    void aRevocationWaitsForARunWhoseAddressHasMovedToAnotherMachine() {
         startWithTable();
         nodes.start("n4");
         get(nodes.cluster("n4").refresh(soon()));
         get(nodes.part("n4").putCredential("key", "hash", soon()));
-        await("n4 has the key", () -> nodes.part("n4").credentials().containsKey("key"));
+        long oldRun = nodes.runId("n4");
         try (ControlPart old = nodes.takeAddressOf("n4")) {
+            nodes.machines.put("n4", "second");
             nodes.start("n4");
             get(nodes.cluster("n4").refresh(soon()));
 
-            // On a starved machine one revocation can outlast the lease by itself.
-            await("the old run serves a revoked key", Deadline.afterMillis(120_000), () -> {
-                get(nodes.part("n1").putCredential("key", "hash", soon()));
-                await("the store renews its lease", () -> old.cluster().holdsLease());
-                get(nodes.part("n1").removeCredential("key", soon()));
-                return old.cluster().holdsLease();
-            });
-            assertThat(old.credentials()).containsKey("key");
+            get(nodes.part("n1").removeCredential("key", soon()));
+
+            assertThat(old.cluster().holdsLease()).isFalse();
+            assertThat(nodes.record().displacedRuns()).containsExactly(oldRun);
         }
     }
 
-    /** A known issue: the copy should wait for an operator, but the store has not heard that the voters have moved. */
     @Test
-    void expectedFailureOfACopyWhereTheVotersRanBeforeTheyMovedInAnOutage() throws IOException {
+    void votersThatHaveLeftTheirMachineServeOnlyOnceTheStoreKnows() throws IOException {
         startWithTable();
         await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        await("the store vouches for them", () -> nodes.isVouchedFor("first"));
         nodes.killAll();
         Path elsewhere = Files.createDirectory(root.resolve("moved"));
         for (String id : VOTERS) {
@@ -260,12 +268,17 @@ class IdentityTest extends ClusterFixture {
             moved.machine = "second";
             moved.cutFromStore.addAll(VOTERS);
             moved.start(VOTERS);
-            moved.awaitLeaders();
+            moved.awaitWaitingFor("n1", "has not been replaced (");
+            assertThat(VOTERS).noneMatch(id -> moved.cluster(id).holdsLease());
 
+            moved.cutFromStore.clear();
+            moved.awaitLeaders();
+            moved.cutFromStore.addAll(VOTERS);
             nodes.start(VOTERS);
 
-            assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(2);
-            assertThat(moved.awaitLeaders().incarnation()).isEqualTo(1);
+            nodes.awaitWaitingFor("n1", "an operator");
+            assertThat(nodes.record().incarnation()).isEqualTo(1);
+            assertThat(nodes.isVouchedFor("first")).isFalse();
         }
     }
 

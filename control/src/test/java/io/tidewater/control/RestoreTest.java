@@ -11,6 +11,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -120,12 +121,28 @@ class RestoreTest extends ClusterFixture {
         nodes.killAll();
         nodes.machine = "third";
         nodes.start(VOTERS);
-        await(
-                "the record has the move",
-                () -> nodes.record().places().values().stream().allMatch(place -> place.startsWith("third")));
+        await("the record has the move", () -> nodes.isVouchedFor("third"));
         loseAllDisks();
         nodes.start(VOTERS);
         assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(3);
+    }
+
+    @Test
+    void votersOnSeveralMachinesRestartElsewhereInAnOutageAndNeverRestoreUnasked() throws IOException {
+        VOTERS.forEach(id -> nodes.machines.put(id, "own-" + id));
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        nodes.cutFromStore.addAll(VOTERS);
+        VOTERS.forEach(id -> nodes.machines.put(id, "rebooted-" + id));
+        nodes.start(VOTERS);
+        nodes.awaitLeaders();
+
+        loseAllDisks();
+        nodes.cutFromStore.clear();
+        VOTERS.forEach(id -> nodes.machines.put(id, "own-" + id));
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "nothing proves that the store's cluster has stopped");
     }
 
     @Test

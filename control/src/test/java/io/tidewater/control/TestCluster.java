@@ -63,6 +63,9 @@ final class TestCluster implements AutoCloseable {
     /** Where nodes run from their next start. */
     String machine = "first";
 
+    /** Nodes that run elsewhere than that. */
+    final Map<String, String> machines = new HashMap<>();
+
     private final Path root;
     private final Map<String, String> settings = new HashMap<>();
     private final Map<String, Integer> ports = new HashMap<>();
@@ -108,8 +111,7 @@ final class TestCluster implements AutoCloseable {
                 new Member(id, runId, node.address(), "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
         ControlPart part = ControlPart.start(
                 node.context(),
-                self,
-                machine + " " + node.address(),
+                self.at(machines.getOrDefault(id, machine) + " " + node.address()),
                 storeAsSeenBy(id),
                 () -> catalog,
                 () -> logs.getOrDefault(id, 0L),
@@ -170,6 +172,14 @@ final class TestCluster implements AutoCloseable {
 
     ClusterRecord record() {
         return new RecordStore(store).find().orElseThrow();
+    }
+
+    /** Whether the store's record has all voters on this machine. */
+    boolean isVouchedFor(String name) {
+        return record().places().values().stream()
+                        .filter(place -> place.startsWith(name))
+                        .count()
+                == VOTERS.size();
     }
 
     void saveDisk(String id) throws IOException {

@@ -201,9 +201,8 @@ class VoterDiskTest extends ClusterFixture {
         nodes.create(NOTES);
     }
 
-    /** A known issue: two voters should be a quorum, but nothing mends a list that an earlier release has committed. */
     @Test
-    void expectedFailureOfAVoterThatTheLogHasAlreadyExpelled() throws IOException {
+    void aVoterThatTheLogHasAlreadyExpelledIsTakenBack() throws IOException {
         startWithTable();
         nodes.killAll();
         for (String voter : VOTERS) {
@@ -213,10 +212,20 @@ class VoterDiskTest extends ClusterFixture {
         }
         nodes.start(VOTERS);
         assertThat(nodes.current().tables()).containsOnlyKeys(11L);
+        await("the list is mended", () -> Stream.of("n1", "n3").allMatch(this::listsOnlyRealVoters));
 
         nodes.kill("n2");
 
-        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(5_000)), ErrorCode.UNAVAILABLE, "");
+        nodes.create(NOTES);
+    }
+
+    private boolean listsOnlyRealVoters(String voter) {
+        try {
+            String list = Files.readString(raftFile(voter, "raft-meta").resolveSibling("raft-meta.conf"), ISO_8859_1);
+            return list.contains("n3") && !list.contains("n7");
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Test

@@ -166,6 +166,16 @@ final class Site implements RecordKeeper.Leader {
         return places;
     }
 
+    @Override
+    public boolean hasLeftPlaces(ControlState current) {
+        return false;
+    }
+
+    @Override
+    public void placesForgotten(Map<String, String> forgotten) {
+        throw new AssertionError("No site moves");
+    }
+
     /** No survivor is heard from, which is the worst case. */
     @Override
     public long prepareFounding(ClusterRecord stored, String objection) {

@@ -7,11 +7,13 @@ import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Identity;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.Place;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,14 +131,20 @@ final class Admissions {
 
     /** By ID, where the voters among the applicants run. */
     Map<String, String> places() {
-        return placesOf(registrations());
+        return placesOf(registrations().map(ControlProtocol.Registration::member));
     }
 
-    private Map<String, String> placesOf(Stream<ControlProtocol.Registration> some) {
+    /** Lets the store vouch for the members' places, once it has forgotten any earlier ones. */
+    void offerPlaces(Draft draft) {
+        if (draft.ledger().places().isEmpty()) {
+            Stream<Member> seated = voters.stream().map(draft.members()::get).filter(Objects::nonNull);
+            draft.setLedger(draft.ledger().withPlaces(Place.vouchable(placesOf(seated), voters)));
+        }
+    }
+
+    private Map<String, String> placesOf(Stream<Member> some) {
         Map<String, String> places = new TreeMap<>();
-        some.filter(registration -> voters.contains(registration.member().id()))
-                .forEach(voter ->
-                        places.put(voter.member().id(), voter.identity().place()));
+        some.filter(member -> voters.contains(member.id())).forEach(voter -> places.put(voter.id(), voter.place()));
         return places;
     }
 
@@ -156,14 +164,12 @@ final class Admissions {
 
     /** Makes members of the applicants that belong here. */
     void admitInto(Draft draft, long incarnation, Roster roster) {
-        draft.setLedger(draft.ledger().withPlaces(placesOf(fitting(incarnation, draft.ledger()))));
         fitting(incarnation, draft.ledger())
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {
                     Member known = draft.members().get(member.id());
                     if (known == null || known.runId() != member.runId() || known.state() == Member.State.GONE) {
-                        // A new run at the same address shows that the old one has ended. One elsewhere does not.
-                        if (known != null && !known.nativeAddress().equals(member.nativeAddress())) {
+                        if (known != null && !hasEnded(known, member)) {
                             draft.setLedger(draft.ledger()
                                     .withDisplaced(draft.ledger().displaced().with(known.runId(), member.runId())));
                         }
@@ -176,6 +182,12 @@ final class Admissions {
                     }
                 });
         applicants.clear();
+    }
+
+    /** A new run at the same place shows that the old one has ended. An address alone can move to another machine. */
+    private static boolean hasEnded(Member old, Member next) {
+        return old.nativeAddress().equals(next.nativeAddress())
+                && (old.place().isEmpty() || old.place().equals(next.place()));
     }
 
     private Stream<ControlProtocol.Registration> fitting(long incarnation, Ledger ledger) {

@@ -76,6 +76,7 @@ public final class Controller {
     private @Nullable Adoption adoption;
     private @Nullable Proposal inFlight;
     private ClusterRecord stored = ClusterRecord.NONE;
+    private Map<String, String> forgottenPlaces = Map.of();
 
     /** The record that this leadership has last tried to found an incarnation from, or has adopted. */
     private ClusterRecord latest = ClusterRecord.NONE;
@@ -229,6 +230,12 @@ public final class Controller {
         planWanted = true;
     }
 
+    /** The store vouches for these places no more. */
+    public void placesForgotten(Map<String, String> places) {
+        forgottenPlaces = places;
+        planWanted = true;
+    }
+
     public void editStored(long requestId, @Nullable Problem refusal) {
         requests.editStored(requestId, refusal);
         planWanted = true;
@@ -333,6 +340,11 @@ public final class Controller {
             draft.setLedger(draft.ledger().withClusterId(stored.clusterId()));
         }
         admissions.admitInto(draft, state.incarnation(), roster);
+        if (!forgottenPlaces.isEmpty() && forgottenPlaces.equals(draft.ledger().places())) {
+            draft.setLedger(draft.ledger().withPlaces(Map.of()));
+        }
+        forgottenPlaces = Map.of();
+        admissions.offerPlaces(draft);
         roster.updateMembers(draft);
         boolean awaited = requests.decide(draft, planner, nowMillis - startedAtMillis, effects.isStoreKnownDown());
         roster.forEachReport((nodeId, report) -> {
@@ -364,6 +376,8 @@ public final class Controller {
             }
             planner.relieve();
         }
+        planner.awaitedForZones()
+                .forEach(member -> draft.members().put(member.id(), Members.with(member, member.state(), false)));
         return awaited;
     }
 

@@ -17,6 +17,7 @@ final class Members {
                 member.zone(),
                 member.roles(),
                 state,
-                caughtUp);
+                caughtUp,
+                member.place());
     }
 }

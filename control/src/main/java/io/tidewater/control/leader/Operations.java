@@ -49,6 +49,9 @@ record Operations(Draft draft, Roster roster, List<String> voters) {
         if (voters.contains(nodeId)) {
             return invalid("Node %s is a voter. Start a replacement under the same ID instead".formatted(nodeId));
         }
+        if (!draft.members().containsKey(nodeId)) {
+            return draft.ledger().removed().contains(nodeId) ? null : noSuchNode(nodeId);
+        }
         long replicas = draft.tables().values().stream()
                 .flatMap(table -> IntStream.range(0, table.size()).mapToObj(table::get))
                 .filter(assignment -> assignment.replicas().contains(nodeId)
@@ -65,7 +68,7 @@ record Operations(Draft draft, Roster roster, List<String> voters) {
             return invalid("Node %s is running. Stop it first".formatted(nodeId));
         }
         draft.members().remove(nodeId);
-        draft.setLedger(draft.ledger().withDraining(nodeId, false));
+        draft.setLedger(draft.ledger().withDraining(nodeId, false).withRemoved(nodeId));
         return null;
     }
 

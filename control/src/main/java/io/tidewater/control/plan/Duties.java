@@ -44,7 +44,8 @@ public final class Duties {
                 member.zone(),
                 member.roles().stream().filter(held -> held != role).collect(Collectors.toUnmodifiableSet()),
                 member.state(),
-                member.caughtUp());
+                member.caughtUp(),
+                member.place());
     }
 
     static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {

@@ -5,10 +5,13 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Changes a draft toward where things should be. Each step looks only at the present, so any leader can take it up. */
@@ -96,6 +99,33 @@ public final class Planner {
         if (!draft.ring().isEmpty() && !loads.isEmpty()) {
             new Balancer(draft, nodes).trade(Trades.choose(draft, Ring.windows(draft.ring(), nodes), loads));
         }
+    }
+
+    /**
+     * The ring's nodes in zones that some partition lacks while it has two replicas in another, as after a zone has
+     * returned. Until they have those replicas, that other zone must not go.
+     */
+    public List<Member> awaitedForZones() {
+        List<Member> ring = draft.ring().stream()
+                .map(draft.members()::get)
+                .filter(Objects::nonNull)
+                .toList();
+        if (ring.stream().allMatch(member -> member.zone().isEmpty())) {
+            return List.of();
+        }
+        Set<List<String>> sets = new HashSet<>();
+        for (Draft.Table table : draft.tables().values()) {
+            for (int partition = 0; partition < table.size(); partition++) {
+                sets.add(table.get(partition).activeReplicas());
+            }
+        }
+        Set<Set<String>> crowded = sets.stream()
+                .filter(set -> nodes.countZones(set) < set.size())
+                .map(set -> set.stream().map(nodes::zoneOf).collect(Collectors.toSet()))
+                .collect(Collectors.toSet());
+        return ring.stream()
+                .filter(member -> crowded.stream().anyMatch(zones -> !zones.contains(nodes.zoneOf(member.id()))))
+                .toList();
     }
 
     private Optional<String> chooseCommitter() {

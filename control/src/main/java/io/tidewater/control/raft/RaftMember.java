@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
@@ -33,6 +35,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -77,6 +80,7 @@ final class RaftMember implements AutoCloseable {
     private long checkedAtMillis = Deadline.nowMillis();
     private long voteRequestsSeen;
     private long muteMillis;
+    private CompletableFuture<?> mending = CompletableFuture.completedFuture(null);
 
     RaftMember(
             String self,
@@ -99,11 +103,7 @@ final class RaftMember implements AutoCloseable {
         parameters.put(PeersRpcType.RPC_PARAMETER, rpc, PeersRpc.class);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self))
-                .setGroup(RaftGroup.valueOf(
-                        GROUP_ID,
-                        voters.stream()
-                                .map(voter -> RaftPeer.newBuilder().setId(voter).build())
-                                .toList()))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, peersOf(voters)))
                 .setStateMachine(machine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(properties(directory, snapshotEvery))
@@ -172,6 +172,7 @@ final class RaftMember implements AutoCloseable {
         }
         if (division.getInfo().isLeader()) {
             machine.mendSnapshot();
+            mendVoters();
         }
     }
 
@@ -273,6 +274,26 @@ final class RaftMember implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    /** Releases before 0.4.0 could commit a damaged list. Ratis changes it by a joint step, once the newcomer has the log. */
+    private void mendVoters() throws IOException {
+        Set<String> listed = division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> peer.getId().toString())
+                .collect(Collectors.toSet());
+        if (!listed.equals(Set.copyOf(voters))
+                && mending.isDone()
+                && division.getInfo().isLeaderReady()) {
+            LOG.warn("The controller's log names the voters {}, and is being set to {}", listed, voters);
+            mending = server.setConfigurationAsync(new SetConfigurationRequest(
+                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), peersOf(voters)));
+        }
+    }
+
+    private static List<RaftPeer> peersOf(List<String> voters) {
+        return voters.stream()
+                .map(voter -> RaftPeer.newBuilder().setId(voter).build())
+                .toList();
     }
 
     private void stepDown() {

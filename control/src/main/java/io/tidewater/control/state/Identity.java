@@ -5,10 +5,9 @@ package io.tidewater.control.state;
  *
  * @param incarnation the latest that it has seen
  * @param livedIn the incarnation that this run has been a member of. It can be a member of no other
- * @param place of a voter, where it runs: no two running processes have the same. It is empty if the system does not say
  */
-public record Identity(long clusterId, long incarnation, long livedIn, String place) {
-    public static final Identity UNKNOWN = new Identity(0, 0, 0, "");
+public record Identity(long clusterId, long incarnation, long livedIn) {
+    public static final Identity UNKNOWN = new Identity(0, 0, 0);
 
     public boolean isOfAnotherCluster(long otherId) {
         return clusterId != 0 && otherId != 0 && clusterId != otherId;
@@ -17,7 +16,6 @@ public record Identity(long clusterId, long incarnation, long livedIn, String pl
     /** The same node, once this state has shown it as a member. */
     public Identity memberOf(ControlState state) {
         long id = state.ledger().clusterId();
-        return new Identity(
-                id == 0 ? clusterId : id, Math.max(incarnation, state.incarnation()), state.incarnation(), place);
+        return new Identity(id == 0 ? clusterId : id, Math.max(incarnation, state.incarnation()), state.incarnation());
     }
 }

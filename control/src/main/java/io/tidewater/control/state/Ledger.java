@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param pending the one edit on its way to the store. Whoever leads next finishes it
  * @param finished the IDs of the latest edits, so that a retry is not taken for a new request
  * @param unsettledVersion that of the oldest change to a meaning that a node may not know and still hold a lease, or 0
- * @param places by ID, the {@link Identity#place} of each voter's latest run
+ * @param places by ID, the voters' places that the store may vouch for. They are added here first, and removed there first
+ * @param removed the latest nodes that an operator has removed, so that a repeat is told from a wrong ID
  */
 public record Ledger(
         long clusterId,
@@ -30,16 +30,20 @@ public record Ledger(
         List<Long> finished,
         long unsettledVersion,
         Map<String, String> places,
-        Displaced displaced) {
-    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE);
+        Displaced displaced,
+        List<String> removed) {
+    public static final Ledger EMPTY =
+            new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of());
 
     /** A request that finished within this many versions is still among {@link #finished}. */
     public static final int MAX_FINISHED = 128;
 
+    private static final int MAX_REMOVED = 32;
+
     public record Pending(long requestId, Command.Edit edit) {}
 
     /**
-     * The latest runs that lost their node's ID to a run at another address. They may be alive, and no member any more.
+     * The latest runs that lost their node's ID to a run at another place. They may be alive, and no member any more.
      *
      * @param mayServe whether one of them may still hold a lease
      */
@@ -59,35 +63,97 @@ public record Ledger(
     }
 
     public Ledger {
+        removed = Objects.requireNonNullElse(removed, List.of());
         displaced = Objects.requireNonNullElse(displaced, Displaced.NONE);
         places = Objects.requireNonNullElse(places, Map.of());
     }
 
-    public Ledger withPlaces(Map<String, String> changed) {
-        Map<String, String> next = new TreeMap<>(places);
-        next.putAll(changed);
+    public Ledger withPlaces(Map<String, String> value) {
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, next, displaced);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                value,
+                displaced,
+                removed);
     }
 
     public Ledger withDisplaced(Displaced value) {
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places, value);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                value,
+                removed);
+    }
+
+    public Ledger withRemoved(String nodeId) {
+        List<String> next = Stream.concat(Stream.of(nodeId), removed.stream())
+                .distinct()
+                .limit(MAX_REMOVED)
+                .toList();
+        return new Ledger(
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                next);
     }
 
     public Ledger withClusterId(long value) {
         return new Ledger(
-                value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places, displaced);
+                value,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed);
     }
 
     public Ledger withEpochCeiling(int value) {
         return new Ledger(
-                clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion, places, displaced);
+                clusterId,
+                value,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed);
     }
 
     public Ledger withLogsDiscarded() {
         return new Ledger(
-                clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion, places, displaced);
+                clusterId,
+                epochCeiling,
+                true,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -106,17 +172,27 @@ public record Ledger(
                 finished,
                 unsettledVersion,
                 places,
-                displaced);
+                displaced,
+                removed);
     }
 
     public Ledger withPending(@Nullable Pending value) {
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion, places, displaced);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                value,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed);
     }
 
     public Ledger withUnsettledVersion(long value) {
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places, displaced);
+                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places, displaced, removed);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -136,6 +212,7 @@ public record Ledger(
                 List.copyOf(next),
                 unsettledVersion,
                 places,
-                displaced);
+                displaced,
+                removed);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.List;
@@ -21,10 +22,11 @@ import java.util.stream.Stream;
  * @param clusterId random, and the same in every incarnation. It is 0 in a record of release 0.2.0
  * @param voters by ID, the native addresses of the voters that keep this record
  * @param claim if not 0, nodes with empty disks mean to restore the cluster, unless it shows that it lives by erasing this
- * @param places by ID, where those voters last ran: see {@link Place}. Records before release 0.4.0 have none
+ * @param places by ID, where those voters run, if the cluster cannot serve without one of these {@link Place}s. Otherwise none
  * @param createdTables tables whose first version may still have to be written. Every other one has had a pointer
  * @param backedUpAtSecond if not 0, this is the record of a backup of that Unix time, which no cluster has taken up yet
  * @param displacedRuns those whose leases this record does not renew, since other runs have their nodes' IDs
+ * @param downNodes those that the controller goes on without. One that reads its own ID here knows that it is cut off
  */
 public record ClusterRecord(
         int formatVersion,
@@ -41,7 +43,8 @@ public record ClusterRecord(
         Map<String, String> places,
         List<Long> createdTables,
         long backedUpAtSecond,
-        List<Long> displacedRuns) {
+        List<Long> displacedRuns,
+        List<String> downNodes) {
     public static final int FORMAT_VERSION = 1;
 
     /** Stands for a store that has said definitely that it has no record. */
@@ -60,16 +63,17 @@ public record ClusterRecord(
             Map.of(),
             List.of(),
             0,
+            List.of(),
             List.of());
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
 
     /** More changes than a cluster can make between two records, so a version is never used twice. */
-    private static final long VERSION_LEAP = 1L << 40;
+    private static final long VERSION_LEAP = 1L << 32;
 
     /** More changes than a cluster can make in a second. Clients ignore a route whose version is not above their last. */
-    private static final long VERSIONS_PER_SECOND = 1L << 24;
+    private static final long VERSIONS_PER_SECOND = 1L << 30;
 
     private static final long FIRST_SECOND =
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
@@ -81,6 +85,7 @@ public record ClusterRecord(
     private static final int FIELD_GAP = 1_000;
 
     public ClusterRecord {
+        downNodes = Objects.requireNonNullElse(downNodes, List.of());
         displacedRuns = Objects.requireNonNullElse(displacedRuns, List.of());
         places = Objects.requireNonNullElse(places, Map.of());
         createdTables = Objects.requireNonNullElse(createdTables, List.of());
@@ -124,7 +129,12 @@ public record ClusterRecord(
                 state.ledger().places(),
                 created,
                 0,
-                state.ledger().displaced().runIds());
+                state.ledger().displaced().runIds(),
+                state.members().values().stream()
+                        .filter(member -> !member.state().isRunning())
+                        .map(Member::id)
+                        .sorted()
+                        .toList());
     }
 
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
@@ -144,6 +154,7 @@ public record ClusterRecord(
                 Map.of(),
                 List.of(),
                 Math.max(1, backedUpAt.getEpochSecond()),
+                List.of(),
                 List.of());
     }
 
@@ -157,18 +168,24 @@ public record ClusterRecord(
      */
     ClusterRecord takenUpAt(Instant now) {
         long sinceBackup = Math.max(0, now.getEpochSecond() - backedUpAtSecond);
-        long byClock = Math.max(now.getEpochSecond() - FIRST_SECOND, epochCeiling + sinceBackup);
-        int floor = Math.max(epochCeiling, Math.clamp(byClock, 0, MAX_EPOCH_BY_CLOCK));
-        // Field IDs index arrays, so they cannot follow the clock. The gap only differs from one restore to the next.
+        long clock = Math.clamp(now.getEpochSecond() - FIRST_SECOND, 0, MAX_EPOCH_BY_CLOCK);
+        int floor =
+                Math.max(epochCeiling, Math.clamp(Math.max(clock, epochCeiling + sinceBackup), 0, MAX_EPOCH_BY_CLOCK));
+        // Field IDs index arrays, so they cannot follow the clock. The gap protects clients that do not name their
+        // columns.
         int fieldIds = FIELD_GAP + floor % FIELD_GAP;
+        // Only epochs leap far ahead of the clock. The rest stay in order even if an older backup is restored later.
+        long age = Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK);
         return new ClusterRecord(
                 formatVersion,
-                Math.max(incarnation, floor),
-                Math.max(
-                        floor * VERSIONS_PER_SECOND,
-                        version + Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK) * VERSIONS_PER_SECOND),
+                Math.max(clock, incarnation + age),
+                Math.max(clock * VERSIONS_PER_SECOND, version + age * VERSIONS_PER_SECOND),
                 floor,
-                tables.stream().map(table -> table.skipping(floor, fieldIds)).toList(),
+                tables.stream()
+                        .map(table -> table.skipping(
+                                Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK),
+                                fieldIds))
+                        .toList(),
                 droppedTables,
                 credentials,
                 ingestNodes,
@@ -178,7 +195,8 @@ public record ClusterRecord(
                 places,
                 createdTables,
                 backedUpAtSecond,
-                displacedRuns);
+                displacedRuns,
+                downNodes);
     }
 
     /** The record of the cluster whose voters run at these places. */
@@ -198,7 +216,8 @@ public record ClusterRecord(
                 newPlaces,
                 createdTables,
                 0,
-                displacedRuns);
+                displacedRuns,
+                downNodes);
     }
 
     /** The same content, numbered above every version and epoch that can be in use. */
@@ -228,6 +247,7 @@ public record ClusterRecord(
     public boolean covers(ClusterRecord other) {
         return equals(ownedBy(other.clusterId, other.voters))
                 && epochCeiling >= other.epochCeiling
+                && places.equals(other.places)
                 && (version >= other.version
                         || renumber(other.version, other.epochCeiling).equals(other));
     }
@@ -269,7 +289,8 @@ public record ClusterRecord(
                 places,
                 createdTables,
                 backedUpAtSecond,
-                displacedRuns);
+                displacedRuns,
+                downNodes);
     }
 
     @Override

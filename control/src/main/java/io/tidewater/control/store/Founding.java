@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to start an incarnation from the record: a first start, or a restore.
  *
- * <p>From the store, a cluster that is cut off looks dead. So a restore needs an operator, unless most voters run in the
+ * <p>From the store, a cluster that is cut off looks dead. So a restore needs an operator, unless all voters run in the
  * very {@link Place}s of the recorded ones. A machine can be cloned with its memory, so it also asks: it puts a claim into
  * the record, which a live cluster's keeper erases at its next check. The incarnation is raised under the claim's ETag, so it is raised only
  * if nobody has written since. Then the leases that the old cluster's nodes may still hold are waited out.
@@ -98,7 +98,7 @@ final class Founding {
         raised = write(
                 from.leap(incarnation)
                         .ownedBy(clusterId, voters)
-                        .keptAt(leader.places())
+                        .keptAt(Place.vouchable(leader.places(), voters.keySet()))
                         .withClaim(nonce),
                 restoring ? times.outlastMillis() : 0);
         if (raised) {
@@ -138,13 +138,11 @@ final class Founding {
         if (found.incarnation() == 0 || found.isPlanted()) {
             return null;
         }
-        if (places.size() <= voters.size() / 2) {
-            return "most voters to say where they run";
+        if (found.places().isEmpty() || !found.places().entrySet().containsAll(places.entrySet())) {
+            return RecordKeeper.UNPROVED;
         }
-        long succeeded = places.entrySet().stream()
-                .filter(now -> !now.getValue().isEmpty()
-                        && now.getValue().equals(found.places().get(now.getKey())))
-                .count();
-        return succeeded > voters.size() / 2 ? null : RecordKeeper.UNPROVED;
+        return places.size() == voters.size()
+                ? null
+                : "all voters to say where they run. If the store's cluster has stopped, discard-logs goes on without them";
     }
 }

@@ -26,7 +26,7 @@ public final class Joining implements AutoCloseable {
     /** How long a node that has a proof waits to hear whether its cluster has been replaced. */
     private static final long GLANCE_MILLIS = 2_000;
 
-    private static final long READ_MILLIS = 5_000;
+    private static final long READ_MILLIS = 10_000;
     private static final long COMPARE_MILLIS = 120_000;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 500;
@@ -37,18 +37,15 @@ public final class Joining implements AutoCloseable {
     private final Supplier<DurableTables> tables;
     private final StoreProof proof;
     private final MembershipFile file;
-    private final String place;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    public Joining(
-            NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters, String place) {
+    public Joining(NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters) {
         this.tables = tables;
         this.store = store;
-        this.place = place;
         this.proof = new StoreProof(store, context.peers(), voters);
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
@@ -117,9 +114,20 @@ public final class Joining implements AutoCloseable {
             if (kept.clusterId() != 0) {
                 tables.get().requireSeenVersions(Deadline.afterMillis(COMPARE_MILLIS));
             }
+            if (record.incarnation() == 0) {
+                requireFitForNewCluster();
+            }
             proof.require();
         }
-        return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation(), 0, place);
+        return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation(), 0);
+    }
+
+    private void requireFitForNewCluster() {
+        try {
+            RecordStore.requireFitForNewCluster(store.locationOf(""));
+        } catch (IllegalArgumentException e) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+        }
     }
 
     private ClusterRecord read(boolean hasProof) {

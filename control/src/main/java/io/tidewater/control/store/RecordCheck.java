@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.Set;
@@ -12,10 +13,12 @@ import java.util.stream.Collectors;
 /** Whether the store's record has exactly a state's definitions, and lets a run serve them. It blocks, and fails if the store does not answer. */
 public final class RecordCheck implements Predicate<ControlState> {
     private final RecordStore records;
-    private final long runId;
+    private final Member self;
 
-    public RecordCheck(ObjectStore store, long runId) {
-        this.runId = runId;
+    private volatile long downAtVersion;
+
+    public RecordCheck(ObjectStore store, Member self) {
+        this.self = self;
         records = new RecordStore(store);
     }
 
@@ -23,7 +26,13 @@ public final class RecordCheck implements Predicate<ControlState> {
     public boolean test(ControlState state) {
         ClusterRecord record =
                 records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record();
-        return matches(record, state) && !record.displacedRuns().contains(runId);
+        downAtVersion = record.downNodes().contains(self.id()) ? record.version() : 0;
+        return matches(record, state) && !record.displacedRuns().contains(self.runId());
+    }
+
+    /** Whether the record that was read last shows that the controller has gone on from this version without this node. */
+    public boolean isLeftBehind(long version) {
+        return downAtVersion > version;
     }
 
     /** The state's pending edit does not count: once the record has it, it may have taken effect elsewhere. */

@@ -29,8 +29,8 @@ public final class RecordKeeper {
             "the voters' disks to come back, or an operator, since nothing proves that the store's cluster has stopped."
                     + " Check store.bucket and store.prefix. If all its nodes have stopped, go on with discard-logs";
 
-    private static final long DEFINE_MILLIS = 30_000;
-    private static final long LOOK_MILLIS = 5_000;
+    private static final long DEFINE_MILLIS = 60_000;
+    private static final long LOOK_MILLIS = 30_000;
     private static final int PARALLEL_TABLES = 16;
 
     /** The leader, as its keeper sees it. Calls block, and throw once the leadership has ended. */
@@ -45,6 +45,12 @@ public final class RecordKeeper {
 
         /** By ID, the {@link Place}s of the voters that are asking to register. */
         Map<String, String> places();
+
+        /** Whether it, or another voter, no longer runs where the state lets the store vouch for it. */
+        boolean hasLeftPlaces(ControlState state);
+
+        /** The store vouches for these places no more. */
+        void placesForgotten(Map<String, String> places);
 
         /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
         long prepareFounding(ClusterRecord stored, @Nullable String objection);
@@ -144,7 +150,9 @@ public final class RecordKeeper {
     private boolean keepLevel(RecordStore.Stored current) {
         ControlState state = leader.state();
         ClusterRecord held = current.record();
-        ClusterRecord wanted = ownedAs(ClusterRecord.of(state), held, state);
+        boolean moved = leader.hasLeftPlaces(state);
+        ClusterRecord taken = ClusterRecord.of(state);
+        ClusterRecord wanted = ownedAs(moved ? taken.keptAt(Map.of()) : taken, held, state);
         if (!held.covers(wanted)) {
             stored = null;
             ClusterRecord next =
@@ -157,6 +165,9 @@ public final class RecordKeeper {
                 || held.clusterId() != state.ledger().clusterId()
                 || state.ledger().displaced().mayServe()) {
             leader.recordStored(held);
+        }
+        if (moved) {
+            leader.placesForgotten(state.ledger().places());
         }
         Ledger.Pending pending = state.ledger().pending();
         if (pending != null && !pending.equals(reported)) {

@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the cluster record. Calls block, and fail with UNAVAILABLE if the store does not answer. */
@@ -20,6 +21,7 @@ public final class RecordStore {
     static final String KEY = "cluster/record.json";
 
     private static final long REQUEST_MILLIS = 10_000;
+    private static final Pattern MISREAD = Pattern.compile("[#?]|/\\.{0,2}/");
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
 
     /** A record and the ETag under which it can be replaced, which is null if the store has none. */
@@ -29,6 +31,19 @@ public final class RecordStore {
 
     public RecordStore(ObjectStore store) {
         this.store = store;
+    }
+
+    /**
+     * Iceberg's metadata names files by URI, and has no escapes. A cluster that already lives at such a location may stay.
+     *
+     * @throws IllegalArgumentException if other engines would take the store's location for another
+     */
+    public static void requireFitForNewCluster(String location) {
+        if (MISREAD.matcher(location.substring(location.indexOf("://") + "://".length()))
+                .find()) {
+            throw new IllegalArgumentException(
+                    "store.prefix cannot hold #, ?, or a folder that is empty or named . or .., since other engines could not read the tables");
+        }
     }
 
     /** Empty if the store holds no cluster. */

@@ -73,6 +73,26 @@ class DutiesTest {
     }
 
     @Test
+    void aZoneThatReturnsIsCaughtUpOnlyOnceAnotherMayGo() {
+        Simulation cluster = withTable(12, 12);
+        IntStream.range(0, 4).forEach(i -> cluster.kill("n" + (3 * i + 1)));
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(cluster.state().members().values())
+                .allMatch(member -> member.caughtUp() != member.zone().equals("z1"));
+
+        IntStream.range(0, 4).forEach(i -> cluster.start("n" + (3 * i + 1), "z1"));
+        cluster.runUntil(
+                "all are caught up",
+                120_000,
+                () -> cluster.state().members().values().stream().allMatch(Member::caughtUp));
+
+        assertThat(cluster.assignments())
+                .allMatch(assignment ->
+                        zonesOf(cluster, assignment.activeReplicas()).size() == 3);
+    }
+
+    @Test
     void theRingGrowsWhileAQuarterOfItIsPressedAndNotForOneBusyNode() {
         Simulation cluster = withTable(60, 12);
         List<String> first = cluster.state().ring();

@@ -70,14 +70,16 @@ public final class OperatorEndpoints {
         routes.addForOperators("POST", "/v1/cluster/*", this::act);
     }
 
-    /** A node serves while it holds its lease, which the store renews if the controller has no quorum. */
+    /** A node serves while it holds its lease, which the store renews if the controller has no quorum. One that is cut off
+     * does too, but most of its requests fail. */
     private void health(Exchange exchange) {
         ControlPart.Description description = control.describe();
-        boolean serving = description.leaseTrouble() == null;
+        boolean leased = description.leaseTrouble() == null;
+        boolean serving = leased && !description.cutOff();
         boolean starting = description.incarnation() == 0;
-        String waitingFor = serving || starting ? description.waitingFor() : description.leaseTrouble();
+        String waitingFor = leased || starting ? description.waitingFor() : description.leaseTrouble();
         ObjectNode body = Json.object()
-                .put("status", serving ? "serving" : starting ? "starting" : "waiting")
+                .put("status", serving ? "serving" : leased ? "cut_off" : starting ? "starting" : "waiting")
                 .put("node", self.id())
                 .put("native", self.nativeAddress())
                 .put("controller", description.leader())

@@ -1,5 +1,6 @@
 package io.tidewater.spi.cluster;
 
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -7,7 +8,9 @@ import java.util.Set;
  *
  * @param runId of its latest registration
  * @param zone its failure domain, or empty
- * @param caughtUp whether, by its last report, every replica that it holds counts toward a recovery and is not far behind
+ * @param caughtUp whether, by its last report, every replica that it holds counts toward a recovery and is not far behind,
+ *     and no partition waits for a replica in its zone
+ * @param place where it runs: no two running processes have the same. It is empty if the system or the release does not say
  */
 public record Member(
         String id,
@@ -17,7 +20,8 @@ public record Member(
         String zone,
         Set<Role> roles,
         State state,
-        boolean caughtUp) {
+        boolean caughtUp,
+        String place) {
     public enum Role {
         CONTROLLER,
         INGEST,
@@ -36,5 +40,25 @@ public record Member(
         public boolean isRunning() {
             return this == UP || this == LEAVING;
         }
+    }
+
+    public Member {
+        place = Objects.requireNonNullElse(place, "");
+    }
+
+    public Member(
+            String id,
+            long runId,
+            String nativeAddress,
+            String httpAddress,
+            String zone,
+            Set<Role> roles,
+            State state,
+            boolean caughtUp) {
+        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "");
+    }
+
+    public Member at(String newPlace) {
+        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace);
     }
 }
