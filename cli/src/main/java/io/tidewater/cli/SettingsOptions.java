@@ -21,12 +21,14 @@ final class SettingsOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, which overrides the file.")
     private Map<String, String> overrides = new HashMap<>();
 
-    Map<String, String> values() throws IOException {
+    Map<String, String> values() {
         Map<String, String> settings = new HashMap<>();
         if (config != null) {
             Properties properties = new Properties();
             try (Reader lines = Files.newBufferedReader(config)) {
                 properties.load(lines);
+            } catch (IOException e) {
+                throw new IllegalArgumentException("Cannot read the settings in %s: %s".formatted(config, e), e);
             }
             properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
         }

@@ -2,7 +2,9 @@ package io.tidewater.cli;
 
 import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Plan;
+import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
+import io.tidewater.objects.s3.StoreSettings;
 import io.tidewater.server.Node;
 import io.tidewater.spi.node.Settings;
 import java.nio.file.Path;
@@ -60,14 +62,7 @@ final class UpCommand extends Subcommand {
     @Override
     public Integer call() {
         new Settings(changes).verify(Node.SETTINGS);
-        LocalCluster cluster = LocalCluster.find(directory)
-                .map(this::amend)
-                .orElseGet(() -> LocalCluster.create(
-                        directory,
-                        Plan.of(
-                                Objects.requireNonNullElse(nodes, Plan.VOTERS),
-                                Objects.requireNonNullElse(port, Plan.DEFAULT_PORT),
-                                changes)));
+        LocalCluster cluster = LocalCluster.find(directory).map(this::amend).orElseGet(this::create);
         if (secure) {
             cluster.secure();
         }
@@ -75,6 +70,18 @@ final class UpCommand extends Subcommand {
         ClusterReport.printProcesses(cluster, out());
         ClusterReport.printNextSteps(cluster, directory, out());
         return 0;
+    }
+
+    private LocalCluster create() {
+        Plan plan = Plan.of(
+                Objects.requireNonNullElse(nodes, Plan.VOTERS),
+                Objects.requireNonNullElse(port, Plan.DEFAULT_PORT),
+                changes);
+        LocalCluster.verify(plan, secure);
+        if (plan.hasOwnStore()) {
+            RecordStore.requireFitForNewCluster("s3://bucket/" + new Settings(changes).get(StoreSettings.PREFIX));
+        }
+        return LocalCluster.create(directory, plan);
     }
 
     private LocalCluster amend(LocalCluster cluster) {
@@ -94,6 +101,7 @@ final class UpCommand extends Subcommand {
         if (secure && !(plan.usesTls() && plan.settings().containsKey("auth.admin_key")) && !running.isEmpty()) {
             throw new IllegalArgumentException("All nodes must change to TLS together: run 'down' first");
         }
+        LocalCluster.verify(plan.with(Objects.requireNonNullElse(nodes, plan.nodes()), settings), secure);
         cluster.replan(Objects.requireNonNullElse(nodes, plan.nodes()), settings);
         if (!settings.equals(plan.settings()) && !running.isEmpty()) {
             err().println("The new settings reach " + String.join(", ", running) + " after 'down' and 'up'.");

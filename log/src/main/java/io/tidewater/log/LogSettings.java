@@ -10,11 +10,14 @@ import java.util.List;
 
 /** The log's settings, and the limits that follow from them and from the machine's size. */
 final class LogSettings {
+    private static final long MIN_BUDGET_BYTES = 1 << 20;
+
     static final Setting<Long> MAX_BYTES = Setting.bytes(
-            "hot.max_bytes",
-            "0",
-            "A node's budget for rows that are not durable yet, as leader or follower. Heavy producers are refused at 80% "
-                    + "of it. 0 means a quarter of the disk space that is available at start.");
+                    "hot.max_bytes",
+                    "0",
+                    "A node's budget for rows that are not durable yet, as leader or follower. Heavy producers are refused at 80% "
+                            + "of it. 0 means a quarter of the disk space that is available at start.")
+            .requiring(bytes -> bytes == 0 || bytes >= MIN_BUDGET_BYTES, "at least 1MiB");
     static final Setting<Long> WINDOW_BYTES = Setting.bytes(
             "hot.window_bytes",
             "256MiB",
@@ -41,8 +44,6 @@ final class LogSettings {
     static final List<Setting<?>> ALL =
             List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, UNMERGED_FILES, LINGER_MICROS, MIN_LINGER_MICROS);
 
-    private static final long MIN_BUDGET_BYTES = 1 << 20;
-
     /** Most pages of an index are stored, and only their summaries are on the heap. */
     private static final int RECORDS_PER_INDEX_BYTE = 5;
 
@@ -56,9 +57,6 @@ final class LogSettings {
     static Limits limits(NodeContext context, long availableDiskBytes) {
         Settings settings = context.settings();
         long given = settings.get(MAX_BYTES);
-        if (given != 0 && given < MIN_BUDGET_BYTES) {
-            throw new IllegalArgumentException("Setting hot.max_bytes must be at least 1MiB");
-        }
         long budget = given != 0 ? given : Math.max(availableDiskBytes / 4, MIN_BUDGET_BYTES);
         return new Limits(
                 budget,

@@ -1,5 +1,7 @@
 package io.tidewater.server;
 
+import io.tidewater.spi.node.MemoryPlan;
+import io.tidewater.spi.node.Settings;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,6 +29,15 @@ public final class NodeRuns implements AutoCloseable {
     /** Starts a node without waiting for any other. An IllegalArgumentException names a bad setting. */
     public static NodeRuns start(Map<String, String> settings) {
         return start(settings, Interposer.NONE);
+    }
+
+    /** Throws the IllegalArgumentException that a node with this heap would for its own settings, memory and security. */
+    public static void verify(Map<String, String> values, long heapBytes) {
+        Settings settings = new Settings(values);
+        settings.verify(Node.SETTINGS);
+        NodeSettings own = new NodeSettings(settings);
+        MemoryPlan.of(own.memoryBytes(), settings).checkFits(heapBytes);
+        new SecuritySettings(settings, own.isOnLoopback());
     }
 
     static NodeRuns start(Map<String, String> settings, Interposer interposer) {

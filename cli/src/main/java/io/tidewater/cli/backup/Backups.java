@@ -1,5 +1,7 @@
 package io.tidewater.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
@@ -21,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +36,9 @@ public final class Backups implements AutoCloseable {
     private static final int PARALLEL_FILES = 8;
     private static final long UPLOAD_MILLIS = 3_600_000;
     private static final long LIST_MILLIS = 60_000;
+
+    /** In a restored store, it holds the time at which its backup was taken. */
+    private static final String ORIGIN_KEY = "cluster/origin";
 
     /** {@code copiedFiles} leaves out those that an earlier backup had. */
     public record Summary(String takenAt, int tables, int files, int copiedFiles) {}
@@ -56,7 +62,11 @@ public final class Backups implements AutoCloseable {
             if (lock.tryLock() == null) {
                 throw new IOException("Another backup is writing to " + directory);
             }
-            Map<String, Long> held = new ConcurrentHashMap<>(checksumsIn(folder));
+            Map<String, Long> held = new ConcurrentHashMap<>();
+            earlierIn(folder).ifPresent(earlier -> {
+                requireOwn(earlier, directory);
+                held.putAll(earlier.checksums());
+            });
             for (int pass = 1; ; pass++) {
                 try {
                     return copy(folder, held);
@@ -76,6 +86,7 @@ public final class Backups implements AutoCloseable {
         BackupFolder folder = new BackupFolder(directory);
         BackupFolder.Index index =
                 folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
+        RecordStore.requireFitForNewCluster(store.locationOf(""));
         requireUnused(index);
         index.checksums().entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
@@ -83,6 +94,7 @@ public final class Backups implements AutoCloseable {
                 .forEach(_ -> {});
         requireAgreement(folder, index);
         index.tables().forEach(images::install);
+        store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
         records.plant(index.cluster(), Instant.parse(index.takenAt()));
         return summarize(index, index.checksums().size());
     }
@@ -93,11 +105,30 @@ public final class Backups implements AutoCloseable {
     }
 
     /** A backup with a damaged index is of no use, and must not keep the next from being taken. */
-    private static Map<String, Long> checksumsIn(BackupFolder folder) throws IOException {
+    private static Optional<BackupFolder.Index> earlierIn(BackupFolder folder) throws IOException {
         try {
-            return folder.index().map(BackupFolder.Index::checksums).orElse(Map.of());
+            return folder.index();
         } catch (IllegalArgumentException _) {
-            return Map.of();
+            return Optional.empty();
+        }
+    }
+
+    /** A cluster replaces only its own backup, or the very one that it was restored from. Before 0.3.0 clusters had no ID. */
+    private void requireOwn(BackupFolder.Index earlier, Path directory) {
+        ClusterRecord then = earlier.cluster();
+        ClusterRecord now = record();
+        boolean own = then.clusterId() != 0
+                ? then.clusterId() == now.clusterId()
+                : then.tables().isEmpty()
+                        || then.tables().stream()
+                                .anyMatch(table -> now.tables().stream().anyMatch(other -> other.id() == table.id()));
+        if (!own
+                && store.get(ORIGIN_KEY, Deadline.afterMillis(LIST_MILLIS))
+                        .filter(origin -> new String(origin.bytes(), UTF_8).equals(earlier.takenAt()))
+                        .isEmpty()) {
+            throw new IllegalArgumentException(
+                    "%s holds another cluster's backup, of %s. Name another folder, or empty this one"
+                            .formatted(directory, earlier.takenAt()));
         }
     }
 
@@ -152,7 +183,8 @@ public final class Backups implements AutoCloseable {
                         "",
                         LIST_MILLIS,
                         keys -> keys.stream()
-                                .filter(key -> !index.checksums().containsKey(key)
+                                .filter(key -> !key.equals(ORIGIN_KEY)
+                                        && !index.checksums().containsKey(key)
                                         && index.tables().stream().noneMatch(table -> table.mayInstall(key)))
                                 .findFirst()
                                 .ifPresent(key -> {

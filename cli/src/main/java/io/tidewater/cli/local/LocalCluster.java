@@ -6,8 +6,12 @@ import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.Health;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.server.NodeRuns;
 import io.tidewater.server.auth.Certificates;
 import io.tidewater.server.auth.Secrets;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -60,6 +64,17 @@ public final class LocalCluster {
     /** The cluster that was made in this folder, running or not. */
     public static Optional<LocalCluster> find(Path directory) {
         return new ClusterFolder(directory).plan().map(_ -> new LocalCluster(directory));
+    }
+
+    /** Throws an IllegalArgumentException if the nodes would refuse their settings. {@link #secure} may still complete some. */
+    public static void verify(Plan plan, boolean toBeSecured) {
+        String id = plan.nodeIds().getFirst();
+        Map<String, String> settings = settingsOf(plan, id, Path.of(id));
+        if (toBeSecured) {
+            settings.putIfAbsent("cluster.secret", Secrets.random());
+        }
+        NodeRuns.verify(settings, NodeSize.of(plan).heapBytes());
+        new StoreClient(new Settings(settings), new Metrics()).close();
     }
 
     /** Records a new cluster, and starts nothing. */
@@ -320,6 +335,15 @@ public final class LocalCluster {
                 () -> names.stream().allMatch(name -> processes.find(name).isEmpty()));
     }
 
+    private static Map<String, String> settingsOf(Plan plan, String id, Path state) {
+        NodeSize size = NodeSize.of(plan);
+        Map<String, String> settings = plan.settingsOf(id);
+        settings.put("node.dir", state.toString());
+        settings.put("node.cores", Integer.toString(size.cores()));
+        settings.put("node.memory", Long.toString(size.memoryBytes()));
+        return settings;
+    }
+
     private Roster startStore() throws IOException {
         Plan plan = plan();
         Ports.requireFree(plan.port(), 1, Deadline.afterMillis(PORT_WAIT_MILLIS));
@@ -338,11 +362,7 @@ public final class LocalCluster {
         int port = plan.firstPortOf(id);
         Ports.requireFree(port, Plan.PORTS_PER_NODE, Deadline.afterMillis(PORT_WAIT_MILLIS));
         NodeSize size = NodeSize.of(plan);
-        Map<String, String> settings = plan.settingsOf(id);
-        settings.put("node.dir", stateOf(id).toString());
-        settings.put("node.cores", Integer.toString(size.cores()));
-        settings.put("node.memory", Long.toString(size.memoryBytes()));
-        Path config = folder.saveSettings(id, settings);
+        Path config = folder.saveSettings(id, settingsOf(plan, id, stateOf(id)));
         long pid = processes.start(id, size.jvmFlags(), List.of("node", "--config", config.toString()), Map.of());
         String host = Plan.HOST + ":";
         return roster().with(new Roster.NodeEntry(

@@ -35,9 +35,13 @@ record NodeSize(int cores, long memoryBytes) {
                 memoryBytes > 0 ? memoryBytes : shareBytes);
     }
 
+    long heapBytes() {
+        return memoryBytes / 8 * 3;
+    }
+
     /** With one processor the JVM would choose a collector whose pauses outlast a lease. */
     List<String> jvmFlags() {
-        long heapBytes = memoryBytes / 8 * 3;
+        long heapBytes = heapBytes();
         List<String> flags = new ArrayList<>(
                 List.of("-Xmx" + (heapBytes >> 20) + "m", "-XX:ActiveProcessorCount=" + Math.max(2, cores)));
         // Such a heap would get smaller regions, and each array of half a region starts a marking cycle. See

@@ -68,6 +68,27 @@ class BackupsTest {
     }
 
     @Test
+    void anotherClustersBackupIsNotReplaced() throws IOException {
+        restore("first");
+        restore("second");
+        take("first");
+        take("first");
+        byte[] before = Files.readAllBytes(index);
+
+        assertThatThrownBy(() -> take("second")).hasMessageContaining("holds another cluster's backup");
+
+        assertThat(index).hasBinaryContent(before);
+    }
+
+    @Test
+    void aPrefixThatOtherEnginesWouldMisreadIsRefused() throws IOException {
+        for (String prefix : List.of("a#b", "a?b", "/a", "a//b", "a/../b", ".")) {
+            assertThatThrownBy(() -> restore(prefix)).hasMessageContaining("store.prefix cannot hold");
+        }
+        assertThat(restore("a%20b c+/.é").tables()).isEqualTo(1);
+    }
+
+    @Test
     void aRestoreThatFailedAtItsLastStepCanBeRunAgain() throws IOException {
         restore("first");
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {

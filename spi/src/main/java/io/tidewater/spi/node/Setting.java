@@ -3,6 +3,7 @@ package io.tidewater.spi.node;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** One named setting. Each part declares its own beside the code that uses them, and lists them for the node. */
@@ -40,6 +41,16 @@ public record Setting<T>(String key, String defaultText, String description, Fun
                 Integer.toString(defaultValue),
                 description,
                 text -> Math.toIntExact(quantity(text, Map.of("", 1L), "a whole number")));
+    }
+
+    /** The same setting, which refuses other values as not what is {@code expected}. */
+    public Setting<T> requiring(Predicate<T> valid, String expected) {
+        return new Setting<>(key, defaultText, description, parser.andThen(value -> {
+            if (!valid.test(value)) {
+                throw new IllegalArgumentException("expected " + expected);
+            }
+            return value;
+        }));
     }
 
     /** A size such as {@code 4194304} or {@code 4MiB}. */
