@@ -6,12 +6,14 @@
 
 **Cause.** A retry is compared under each version of the schema, and a one-byte stamp in the checksum says which version counts. All versions from 256 on shared the last stamp.
 
-**Fix.** From version 256 on, the whole version follows the batch's columns, where only the checksum reads it.
+**Fix.** From version 256 on, the whole version follows the batch's columns, where only the checksum reads it. Version 1, whose stamp was the 0 of batches without one, takes the last stamp,
+and the Java client stamps the batches of `add` and `newBatch`.
 
-**What is left.** A batch without a stamp (from before 0.3.0, from the Java client, or of version 1, whose stamp is 0), and one with 0.3.0's last stamp, still match under other versions.
+**What is left.** A batch without a stamp still matches under other versions: any from before 0.3.0, one of that release's Java client or of version 1, or one that a program has built from its own list of columns.
+In a table with 256 versions or more, so does one that has the last stamp alone.
 The stored checksum of `{a: 2, b: 3}` after the swap is that of `{a: 3, b: 2}` before it, and nothing records which was sent. Refusing both would double the rows of a true retry,
-which is far likelier than a client that reuses a sequence for exactly mirrored rows. Java batches and those of version 1 could be given stamps of their own; that was not tried.
+which is far likelier than a client that reuses a sequence for exactly mirrored rows.
 
-**Cost.** Eight bytes and one copy for each HTTP write to a table with 256 versions or more; the eight count toward a batch's limit.
+**Cost.** Eight bytes and one copy for each HTTP write to a table with 256 versions or more; the eight count toward a batch's limit. A retry of 0.3.0's batch of version 1 takes one more call to the leader.
 
 **Tests.** `NamedRowsTest`, with the rest as an expected failure.

@@ -29,7 +29,7 @@ final class OpenBatch {
 
     OpenBatch(Schema schema) {
         columns = schema.columns();
-        builder = new BatchBuilder(columns);
+        builder = new BatchBuilder(schema);
     }
 
     void add(@Nullable Object[] values) {

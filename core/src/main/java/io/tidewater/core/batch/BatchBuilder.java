@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -19,10 +20,17 @@ public final class BatchBuilder {
     private final List<ColumnBuilder> columns;
     private final long maxBytes;
     private final LongConsumer heap;
+    private int stamp = ColumnBatch.NO_STAMP;
     private long capacityBytes;
 
     public BatchBuilder(List<Column> columns) {
         this(columns, Long.MAX_VALUE, _ -> {});
+    }
+
+    /** Its batches have the schema's {@linkplain ColumnBatch#stampOf stamp}. */
+    public BatchBuilder(Schema schema) {
+        this(schema.columns());
+        stamp = ColumnBatch.stampOf(schema.version());
     }
 
     private BatchBuilder(List<Column> columns, long maxBytes, LongConsumer heap) {
@@ -121,7 +129,7 @@ public final class BatchBuilder {
         byte[] out = new byte[Math.toIntExact(sizeBytes)];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
         header.put((byte) ColumnBatch.VERSION)
-                .put((byte) 0)
+                .put((byte) stamp)
                 .putShort((short) kept.size())
                 .putInt(rows);
         int offset = (int) firstBodyOffset(kept.size());

@@ -29,6 +29,12 @@ public final class ColumnBatch {
     /** The most that one write may carry. */
     public static final int MAX_WRITE_BYTES = 32 << 20;
 
+    /** The stamp of a batch whose schema is not known. */
+    public static final int NO_STAMP = 0;
+
+    /** The stamp of the first schema, and of all from the 256th on. */
+    public static final int LAST_STAMP = 255;
+
     static final int VERSION = 1;
     static final int HEADER_BYTES = 8;
     static final int ENTRY_BYTES = 12;
@@ -87,6 +93,11 @@ public final class ColumnBatch {
                 : PLAIN_TYPES[kind];
         boolean hasNulls = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) != 0;
         return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
+    }
+
+    /** The stamp of a batch that is made under this version of the schema. */
+    public static int stampOf(int version) {
+        return version == 1 ? LAST_STAMP : Math.min(version - 1, LAST_STAMP);
     }
 
     /** Sets a byte that only the checksum reads. It is for the maker of a batch, before anyone else has seen it. */

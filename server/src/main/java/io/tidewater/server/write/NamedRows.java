@@ -15,8 +15,6 @@ import java.util.stream.IntStream;
  * stamped with the version that made it. The checksum that the log remembers then tells under which one a retry counts.
  */
 public final class NamedRows {
-    private static final int MAX_STAMP = 255;
-
     private final Function<Schema, ColumnBatch> decoder;
 
     public NamedRows(Function<Schema, ColumnBatch> decoder) {
@@ -34,8 +32,8 @@ public final class NamedRows {
 
     /**
      * Whether these are the original's rows, under one version of the schema. Under the latest, the original may have been
-     * written with any: its sender may have followed a rename. Releases before 0.3.0 and native clients stamp nothing,
-     * and 0.3.0 gave all versions beyond its stamps the last.
+     * written with any: its sender may have followed a rename. Earlier releases left some batches without a stamp. They
+     * and native clients give all versions beyond the stamps the last.
      */
     public boolean repeat(Original original, TableDefinition table, int version) {
         ColumnBatch batch;
@@ -52,18 +50,20 @@ public final class NamedRows {
         }
         IntStream writtenUnder = version == table.schema().version()
                 ? table.schemas().reversed().stream().mapToInt(Schema::version)
-                : IntStream.of(version, 1);
+                : IntStream.of(version);
         if (writtenUnder.anyMatch(under -> stamped(batch, under).checksum() == original.checksum())) {
             return true;
         }
-        batch.stamp(MAX_STAMP);
-        return version > MAX_STAMP && batch.checksum() == original.checksum();
+        return IntStream.of(ColumnBatch.NO_STAMP, ColumnBatch.stampOf(version)).anyMatch(stamp -> {
+            batch.stamp(stamp);
+            return batch.checksum() == original.checksum();
+        });
     }
 
-    /** The stamp has one byte, so a version that takes the last also follows the columns, where nothing reads it. */
+    /** The stamp has one byte, so a version beyond 255 also follows the columns, where nothing reads it. */
     private static ColumnBatch stamped(ColumnBatch batch, int version) {
-        batch.stamp(Math.min(version - 1, MAX_STAMP));
-        if (version <= MAX_STAMP) {
+        batch.stamp(ColumnBatch.stampOf(version));
+        if (version <= ColumnBatch.LAST_STAMP) {
             return batch;
         }
         MemorySegment longer =

@@ -12,12 +12,13 @@ import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The latest version of each table here has swapped the names of its two columns. */
+/** One version of each table here has swapped the names of its two columns. */
 class NamedRowsTest {
     private static final int FIELD = Column.FIRST_USER_FIELD_ID;
     private static final NamedRows ROWS = rows(2, 3);
@@ -44,7 +45,32 @@ class NamedRowsTest {
         assertThat(repeats(ROWS, stored, table)).isTrue();
     }
 
-    /** A known issue: this should be false, but the same checksum is that of the mirrored rows from before the swap. */
+    @Test
+    void otherRowsAreNoRetryOfABatchOfTheFirstSchema() {
+        TableDefinition table = swapped(3, version -> version == 2);
+        ColumnBatch batch = ROWS.under(table.schema(1));
+
+        assertThat(repeats(ROWS, batch, table)).isTrue();
+        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+    }
+
+    @Test
+    void otherRowsAreNoRetryOfAJavaClientsBatch() {
+        TableDefinition table = swappedAt(2);
+        ColumnBatch batch = new BatchBuilder(table.schema()).addRow(3L, 2L).buildForWrite();
+
+        assertThat(repeats(ROWS, batch, table)).isTrue();
+        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+    }
+
+    @Test
+    void aBatchOfAnEarlierReleaseWithoutAStampIsStillRepeated() {
+        TableDefinition table = swappedAt(3);
+
+        assertThat(repeats(ROWS, decode(2, 3, table.schema(1)), table)).isTrue();
+    }
+
+    /** A known issue with batches of earlier releases: this should be false, but the same checksum is that of the mirrored rows from before the swap. */
     @Test
     void expectedFailureOfOtherRowsAgainstABatchWithoutAStamp() {
         TableDefinition table = swappedAt(2);
@@ -72,12 +98,16 @@ class NamedRowsTest {
     }
 
     private static TableDefinition swappedAt(int latest) {
+        return swapped(latest, version -> version == latest);
+    }
+
+    private static TableDefinition swapped(int latest, IntPredicate isSwapped) {
         List<Schema> schemas = IntStream.rangeClosed(1, latest)
                 .mapToObj(version -> new Schema(
                         version,
                         List.of(
-                                new Column(FIELD, version == latest ? "b" : "a", ColumnType.BIGINT, true),
-                                new Column(FIELD + 1, version == latest ? "a" : "b", ColumnType.BIGINT, true)),
+                                new Column(FIELD, isSwapped.test(version) ? "b" : "a", ColumnType.BIGINT, true),
+                                new Column(FIELD + 1, isSwapped.test(version) ? "a" : "b", ColumnType.BIGINT, true)),
                         FIELD + 1))
                 .toList();
         return new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
