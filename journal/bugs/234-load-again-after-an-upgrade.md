@@ -14,16 +14,18 @@ A load resumes by its count of batches, and batches are cut by the length of the
 
 ## Fix
 
-Before it adds anything, a resumed load sends the last written batch again under its sequence. The node compares it. If it differs, or the file has fewer batches than were written, the load stops and says why.
+Before it adds anything, a resumed load fetches the last written batch's checksum and the table's schemas, and makes that batch again under each. If none matches, or the file has fewer batches than were written, the load stops and says why.
 
 ## What failed or was guessed wrong
 
 Cutting as 0.2.0 did would break the files that 0.3.0 loaded, under the same kind of ID. Comparing also when nothing is left to send would fail a nightly `load inbox/*` for every old file once a column has been widened.
 
+The first fix sent the batch again under its sequence, so it compared under the latest schema only. An independent tester (a model) showed that an interrupted load could then not be finished once a column had been widened, which 0.3.0 could.
+
 ## Cost
 
-An interrupted load cannot be finished after one of its columns is widened, which 0.3.0 could. An independent tester (a model) showed that too. It is open, with the test `expectedFailureOfFinishingALoadAfterAWidening`. The fix stays, since doubled rows were worse. The way out is to compare under the schema that the batch had, as HTTP writes do. If another release was interrupted at exactly as many batches as this one makes of the whole file, that is not noticed.
+One more method for clients. If another release was interrupted at exactly as many batches as this one makes of the whole file, that is not noticed.
 
 ## Test
 
-`WholeFilesTest.aLoadDoesNotGoOnFromBatchesThatWereCutOtherwise`.
+`WholeFilesTest.aLoadDoesNotGoOnFromBatchesThatWereCutOtherwise` and `anInterruptedLoadIsFinishedAfterAWidening`.

@@ -91,22 +91,6 @@ public final class Producer implements AutoCloseable {
     }
 
     /**
-     * Sends the last batch of an earlier holder again, to prove that it had these very rows. It adds nothing, and fails with
-     * {@code SEQUENCE_REUSED} if they differ. Call it before anything else.
-     */
-    public synchronized CompletableFuture<WriteAck> repeatLast(ColumnBatch batch) {
-        if (nextSequence == 0 || lastSafe != null || open != null) {
-            throw new IllegalStateException("Only the batch before a producer's first can be repeated");
-        }
-        BatchCheck.verify(batch, table.schema());
-        requireRunning();
-        nextSequence--;
-        CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
-        submit(batch, acknowledged);
-        return acknowledged;
-    }
-
-    /**
      * Sends what is lingering, and completes when all rows so far are replicated, or durable if that is the level.
      *
      * @return a token that covers them all and, unlike an accepted one, cannot be lost with a leader

@@ -9,6 +9,7 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Schema;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,7 @@ public final class Table {
 
     /** A builder of batches for {@link Producer#send}. */
     public BatchBuilder newBatch() {
-        return new BatchBuilder(schema().columns());
+        return new BatchBuilder(schema());
     }
 
     public Producer producer(String id) {
@@ -85,7 +86,8 @@ public final class Table {
 
     /**
      * Settles for good the attempts up to this generation. If none is written they are fenced, and a later generation may
-     * have used the sequence since.
+     * have used the sequence since. No {@link Producer} has generation 0, so 0 asks about whichever batch has the sequence, and
+     * fences none.
      */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation) {
         return status(producerId, sequence, new Hold(0, generation, 0));
@@ -96,6 +98,15 @@ public final class Table {
         return session.nodes()
                 .call(
                         ClientProtocol.STATUS,
+                        millis -> new StatusRequest(id(), producerId, sequence, null, millis),
+                        Nodes.Retry.ALWAYS);
+    }
+
+    /** One of a producer's last 32 batches, to compare with one that is about to be skipped. */
+    public CompletableFuture<WrittenBatch> recall(String producerId, long sequence) {
+        return session.nodes()
+                .call(
+                        ClientProtocol.RECALL,
                         millis -> new StatusRequest(id(), producerId, sequence, null, millis),
                         Nodes.Retry.ALWAYS);
     }

@@ -4,13 +4,16 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowAssembler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -54,6 +57,40 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
             rows.endRow();
         }
         return rows.finish();
+    }
+
+    /** Whether a run that read the file in this way made the batch of this chunk, under any schema that the table has had. */
+    boolean made(WrittenBatch written, List<Row> chunk) {
+        return written.schemas().reversed().stream()
+                .flatMap(earlier -> under(earlier).stream())
+                .distinct()
+                .anyMatch(conversion -> {
+                    try {
+                        return written.matches(conversion.toBatch(chunk));
+                    } catch (TidewaterException _) {
+                        return false;
+                    }
+                });
+    }
+
+    /** Empty if that schema lacks one of the file's columns. Equal ones make equal batches. */
+    private Optional<Conversion> under(Schema earlier) {
+        List<Survey.Reading> adapted = new ArrayList<>();
+        for (Survey.Reading reading : readings) {
+            int fieldId = schema.find(reading.name()).orElseThrow().fieldId();
+            Optional<Column> column = earlier.find(reading.name())
+                    .or(() -> earlier.columns().stream()
+                            .filter(one -> one.fieldId() == fieldId)
+                            .findAny());
+            if (column.isEmpty()) {
+                return Optional.empty();
+            }
+            adapted.add(new Survey.Reading(
+                    reading.index(), column.get().name(), column.get().type(), reading.convention()));
+        }
+        List<Column> columns =
+                new Conversion(earlier, adapted, options).filled().columns();
+        return Optional.of(new Conversion(new Schema(1, columns, schema.lastFieldId()), adapted, options));
     }
 
     /** Only the file's columns, since a table's others would count toward the size of a write. */

@@ -170,17 +170,16 @@ public final class Loader {
         Iterator<List<Row>> chunks = Chunks.of(records).iterator();
         for (long left = producer.nextSequence(); left > 0; left--) {
             if (!chunks.hasNext()) {
-                throw readOtherwise(file, null);
+                throw readOtherwise(file);
             }
             last = chunks.next();
             skipped += last.size();
         }
-        if (skipped > 0 && skipped < findings.rowCount()) {
-            try {
-                Deadline.awaitWithoutLimit(producer.repeatLast(conversion.toBatch(last)));
-            } catch (TidewaterException e) {
-                throw e.code() == ErrorCode.SEQUENCE_REUSED ? readOtherwise(file, e) : e;
-            }
+        if (skipped > 0
+                && skipped < findings.rowCount()
+                && !conversion.made(
+                        Deadline.awaitWithoutLimit(table.recall(producer.id(), producer.nextSequence() - 1)), last)) {
+            throw readOtherwise(file);
         }
         AtomicLong sent = new AtomicLong(skipped);
         Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)).forEachOrdered(batch -> {
@@ -193,12 +192,11 @@ public final class Loader {
     }
 
     /** To go on from a count of batches would then double or skip rows. */
-    private static UncheckedIOException readOtherwise(Path file, @Nullable Exception cause) {
-        return new UncheckedIOException(new IOException(
-                file
-                        + " was loaded before, wholly or in part, by a release, with options or into column types that read it otherwise."
-                        + " Nothing was added",
-                cause));
+    private static UncheckedIOException readOtherwise(Path file) {
+        return new UncheckedIOException(
+                new IOException(
+                        file
+                                + " was loaded before, wholly or in part, by a release or with options that read it otherwise. Nothing was added"));
     }
 
     private static void requireUnchanged(Path file, boolean unchanged) {

@@ -126,9 +126,8 @@ class WholeFilesTest {
         assertThat(rowsOf("SELECT count(*) FROM resumed")).isEqualTo("[[50000]]");
     }
 
-    /** A known issue: the rest of the file should be loaded. */
     @Test
-    void expectedFailureOfFinishingALoadAfterAWidening() throws IOException {
+    void anInterruptedLoadIsFinishedAfterAWidening() throws IOException {
         cluster.sql("CREATE TABLE widened (id INTEGER)");
         Path file = Path.of(write("i.csv", "id\n" + "1\n".repeat(50_000)));
         LoadOptions options =
@@ -145,7 +144,8 @@ class WholeFilesTest {
         }
         cluster.sql("ALTER TABLE widened ALTER COLUMN id TYPE BIGINT");
 
-        assertThat(cluster.command("load", "widened", file.toString()).err()).contains("read it otherwise");
+        assertThat(cluster.command("load", "widened", file.toString()).out()).contains("an earlier run had loaded");
+        assertThat(rowsOf("SELECT count(*) FROM widened")).isEqualTo("[[50000]]");
     }
 
     @Test

@@ -35,5 +35,9 @@ public final class ClientProtocol {
     public static final Method<Empty, String[]> NODES =
             Method.of(21, "nodes", Method.Lane.CONTROL, Empty.class, String[].class);
 
+    /** It fences nothing. A batch that is too old to be remembered gets {@code ALREADY_WRITTEN}. */
+    public static final Method<StatusRequest, WrittenBatch> RECALL =
+            Method.of(22, "recall", Method.Lane.CONTROL, StatusRequest.class, WrittenBatch.class);
+
     private ClientProtocol() {}
 }
