@@ -9,7 +9,8 @@
 The Java producer guarded itself by never trusting `written` once the generation had risen, and so called written batches unknown.
 
 **Fix.** A producer keeps its *tenures*: for each generation, its first sequence. A batch of a later generation than the one asked about is `not_written`. The last 34 are kept,
-which covers every remembered batch; older ones, and all that earlier releases stored, are merged into one, and a fenced caller that asks there gets `FENCED` with outcome `unknown`.
+which covers every remembered batch; older ones, and all that earlier releases stored, are merged into one, and a fenced caller that asks there gets `FENCED` with outcome `unknown`,
+unless [a record still tells](status-of-an-earlier-generation.md).
 A generation for each remembered batch was the first plan, but it says nothing beyond 32 batches, where a producer that was fenced once would have lost its answers.
 The Java producer now settles after `FENCED` too.
 

@@ -12,11 +12,15 @@ fails it probes through three other nodes. Calls then go through the first that 
 outcomes keep their meaning. Seals, definitions, catalog news, the manifests of views and indexes, and forwarded writes and status calls are marked.
 
 That was not enough for a `durable` write that entered at one end of the link: it was forwarded, and then waited for its leader by the fan-out. A variant of the tester's script
-showed that after the first fix had landed. A wait whose leader cannot be reached is now asked again by a marked method.
+showed that after the first fix had landed. And a query or a watermark that entered at one end still failed for the partitions of the other. So the fan-out's own messages
+are marked too, with the further pages of scans and views. That replaced a method for waits alone.
 
 Moving the committer was the other way. But the controller hears only of cuts between replica peers, and it would not have helped forwarded writes.
 
-**Cost.** One probe a second for each pair of nodes with slow or rare calls, and a second hop during a cut. Three new methods between nodes. A call that
-is under way when the link breaks still fails, after about 4 s or at its timeout. Queries and watermarks take no detours: a query that enters at one end of the link and needs a partition led by the other still fails and names it.
+**Cost.** One probe a second for each pair of nodes with slow or rare calls, and a second hop during a cut. Two new methods between nodes. A call that
+is under way when the link breaks still fails, after about 4 s or at its timeout.
 
-**Tests.** `BrokenLinkTest` in `lake` timed out without the mark on seals. `DetoursTest` covers refusals, the sender's name and the way back, and `WaitAroundTest` the waits; those two were not run without the fix.
+**What is left.** On three running nodes with one link cut for 23 s, no query or write failed, and watermarks lacked figures for the first 3 s. But reads of a view took up to 5.7 s, probably at its mirror, which takes no detours.
+If one end of the link leads the controller, the other hears of no new leaders and [refuses after 8 s](233-node-cut-from-the-controller-holds-queries.md).
+
+**Tests.** `BrokenLinkTest` in `lake` timed out without the mark on seals. `DetoursTest` covers refusals, the sender's name and the way back, and was not run without the fix. `WaitAroundTest` covers the fan-out, and fails without its mark.

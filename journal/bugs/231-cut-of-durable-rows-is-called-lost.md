@@ -1,17 +1,20 @@
-# After a restore, a cut whose rows all survived gets `POSITION_LOST` (open)
+# After a restore, a cut whose rows all survived got `POSITION_LOST`
 
 **Found by** a new independent tester (a model), on the core.
 
-**How it shows.** Every row is durable. A partition gets a new epoch while the store is down, or its table is a few seconds old, and a query returns a cut. After the loss of all disks every row is back,
-but `at`, `after` and `since` with that cut get `POSITION_LOST`. No row is lost and none is wrong, but a follower has to start again from an earlier cut.
+**How it showed.** Every row was durable. A partition got a new epoch while the store was down, or its table was a few seconds old, and a query returned a cut. After the loss of all disks every row was back,
+but `at`, `after` and `since` with that cut got `POSITION_LOST`.
 
-**Cause.** The cut names an epoch's start record, which has no rows and becomes durable only with the next seal. That position does not say which rows lie before it, and the log that knew is gone.
-So the restored cluster cannot tell this cut from one that did lose rows, and calls both lost.
+**Cause.** The cut named an epoch's start record, which has no rows and becomes durable only with the next seal. That position does not say which rows lie before it, and the log that knew was gone.
 
-**Not fixed.** No code was tried. The information has to be in the token, and we saw two ways to put it there:
-- A cut could name the last row's position instead. But mirrors and kept rollups notice a loss by the epoch of a fresh position, and cuts would fall below watermarks unless those changed too.
-- A token could carry the last row's position beside each start record. That changes its format, and every answer that gives positions: cuts, watermarks, trips and mirrors.
+**Fix.** Beside each start record, a token has the position of the last row before it. Every log that has the record agrees on that, so a node asks the replicas once and remembers it (`StartRecords`).
+It is added where cuts leave for clients: results, short reads and watermarks. Tokens are first checked as before. Only after `POSITION_LOST` are they checked again with the last rows in place of the start records, and then read there.
 
-The second looks sound, but there was no time to build and test it.
+**What was weighed, and not built.** Cuts could name the last row alone. But mirrors and kept rollups notice a loss by the epoch of a fresh position, and cuts would fall below watermarks.
+Lowering every token of an earlier incarnation would need no second check, but would change cuts that were good as they stood.
 
-**Test.** `RestoredCutTest`, which expects the failure.
+**Cost.** Two to ten bytes in a token for each partition that has had no row in its epoch. Earlier clients pass over them. A node's first answer with a new start record waits for one more round trip, and for up to 1 s if no replica answers.
+
+**What is left.** Tokens of earlier releases, those that a Java client of one has passed on, and those given out while none of the partition's replicas answered do not have the last row. For them nothing can tell.
+
+**Tests.** `RestoredCutTest`, which had asserted the refusal, and `TokenTest`.

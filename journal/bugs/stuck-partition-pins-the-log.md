@@ -6,8 +6,10 @@
 
 **Cause.** A straggler's records were moved in one go, so large ones were never moved.
 
-**Fix.** A large replica that takes no new records is moved 2 MiB in a tick. The format already allowed other partitions' entries between moved records. A new record, snapshot or durable mark of its own ends the attempt.
+**Fix.** A large replica is moved 2 MiB in a tick. Its own new records, snapshots and durable marks may lie between the moved records, and the move goes on through them.
 
-**Cost.** Its backlog is copied once for each pass of the log. A partition that is still written to and never sealed pins the log as before.
+The first fix began again at each of those, and so moved only a replica that took no records. One that was still written to pinned the log as before.
 
-**Test.** `TrimmerTest`, with the limit lowered.
+**Cost.** Its backlog is copied once for each pass of the log.
+
+**Test.** `TrimmerTest`, with the limit lowered. It failed with the first fix.

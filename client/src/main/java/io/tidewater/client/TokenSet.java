@@ -6,6 +6,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.WriteAck;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,17 @@ public final class TokenSet {
     /** For each partition, the highest position of each epoch. */
     private final Map<PartitionId, Map<Integer, Long>> partitions = new LinkedHashMap<>();
 
+    private final Map<Token.Mark, Long> lastRows = new HashMap<>();
+    private boolean onlyCovers;
+
     public synchronized void add(WriteAck ack) {
         add(new Token.Mark(ack.tableId(), ack.partition(), ack.position()));
     }
 
     public synchronized void add(Token token) {
         token.allMarks().forEach(this::add);
+        lastRows.putAll(token.lastRows());
+        onlyCovers |= token.onlyCovers();
     }
 
     /** The same as {@link #add(Token)}: the level that a token has reached makes no difference. */
@@ -38,7 +44,11 @@ public final class TokenSet {
         List<Token.Mark> marks = new ArrayList<>();
         partitions.forEach((id, epochs) ->
                 epochs.values().forEach(position -> marks.add(new Token.Mark(id.tableId(), id.partition(), position))));
-        return new Token(List.copyOf(marks), List.of());
+        Token merged = new Token(marks, List.of());
+        return (onlyCovers ? merged.asCovering() : merged)
+                .withLastRows(merged.starts().stream()
+                        .map(start -> lastRows.getOrDefault(start, Token.UNKNOWN))
+                        .toList());
     }
 
     private void add(Token.Mark mark) {

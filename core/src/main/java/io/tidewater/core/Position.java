@@ -27,6 +27,11 @@ public final class Position {
         return position & 0xFFFF_FFFFL;
     }
 
+    /** Whether it is that of an epoch's start record, which has no rows. */
+    public static boolean isStart(long position) {
+        return position != NONE && index(position) == 0;
+    }
+
     /**
      * Whether a position is known to have survived, given one that is replicated. Only one of the same epoch proves that: one
      * of a later epoch is higher even if the row was lost.

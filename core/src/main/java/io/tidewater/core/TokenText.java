@@ -14,7 +14,9 @@ import java.util.List;
  * u8 version (1)
  * varint marks,  each: i64 table, varint partition, position
  * varint cuts,   each: i64 table, varint schema version, i64 retention floor, varint partitions, position...
- * if any cut has floors, for each cut: varint floors, each: i64 time, a position for each partition
+ * if any cut has floors, or flags follow, for each cut: varint floors, each: i64 time, a position for each partition
+ * unless it is 0, u8 flags: 1 if last rows follow, 2 if the token only covers its rows
+ * for each start record among the marks and cuts: the position of its last row, or its own if not known
  * u32 CRC32C of all before it
  * </pre>
  *
@@ -23,11 +25,15 @@ import java.util.List;
  */
 final class TokenText {
     private static final int VERSION = 1;
+    private static final int HAS_LAST_ROWS = 1;
+    private static final int ONLY_COVERS = 2;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private TokenText() {}
 
     static byte[] toBytes(Token token) {
+        List<Long> lastRows = token.listedLastRows();
+        int flags = (lastRows.isEmpty() ? 0 : HAS_LAST_ROWS) | (token.onlyCovers() ? ONLY_COVERS : 0);
         boolean hasFloors = false;
         int cutBytes = 0;
         for (Cut cut : token.cuts()) {
@@ -35,7 +41,7 @@ final class TokenText {
             cutBytes +=
                     (32 + 10 * cut.partitionCount()) * (1 + cut.floors().all().size());
         }
-        ByteBuffer out = ByteBuffer.allocate(16 + 32 * token.marks().size() + cutBytes);
+        ByteBuffer out = ByteBuffer.allocate(16 + 32 * token.marks().size() + cutBytes + 10 * lastRows.size());
         out.put((byte) VERSION);
         putVarint(out, token.marks().size());
         for (Token.Mark mark : token.marks()) {
@@ -52,11 +58,19 @@ final class TokenText {
             putPositions(out, cut.positions());
         }
         // They come last, where clients of earlier releases do not look.
-        if (hasFloors) {
+        if (hasFloors || flags != 0) {
             for (Cut cut : token.cuts()) {
                 putVarint(out, cut.floors().all().size());
                 cut.floors().all().forEach(floor -> putPositions(out.putLong(floor.time()), floor.through()));
             }
+        }
+        if (flags != 0) {
+            out.put((byte) flags);
+        }
+        List<Token.Mark> starts = lastRows.isEmpty() ? List.of() : token.starts();
+        for (int index = 0; index < starts.size(); index++) {
+            long row = lastRows.get(index);
+            putPosition(out, row == Token.UNKNOWN ? starts.get(index).position() : row);
         }
         out.putInt(checksum(out.array(), out.position()));
         return Arrays.copyOf(out.array(), out.position());
@@ -115,7 +129,18 @@ final class TokenText {
         if (in.hasRemaining()) {
             cuts.replaceAll(cut -> withFloors(cut, in));
         }
-        return new Token(marks, cuts);
+        int flags = in.hasRemaining() ? in.get() : 0;
+        Token bare = new Token(marks, cuts);
+        Token token = (flags & ONLY_COVERS) == 0 ? bare : bare.asCovering();
+        return (flags & HAS_LAST_ROWS) != 0
+                ? token.withLastRows(
+                        token.starts().stream().map(start -> lastRow(start, in)).toList())
+                : token;
+    }
+
+    private static long lastRow(Token.Mark start, ByteBuffer in) {
+        long row = position(in);
+        return row < start.position() ? row : Token.UNKNOWN;
     }
 
     private static Cut withFloors(Cut cut, ByteBuffer in) {

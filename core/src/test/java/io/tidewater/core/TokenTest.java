@@ -34,6 +34,18 @@ class TokenTest {
     }
 
     @Test
+    void startRecordsKeepTheirLastRowsAndGiveWayToThem() {
+        long[] positions = {Position.of(3, 0), Position.of(2, 5), Position.of(4, 0), Position.of(5, 0)};
+        Token bare = Token.of(List.of(new Cut(7, positions, 1, Floors.NONE)));
+        Token token = Token.parse(bare.withLastRows(List.of(Position.of(1, 9), Token.UNKNOWN, Position.NONE))
+                .toString());
+
+        assertThat(token.cuts()).isEqualTo(bare.cuts());
+        assertThat(token.withoutStarts(token.lastRows()).cuts().getFirst().positions())
+                .containsExactly(Position.of(1, 9), Position.of(2, 5), Position.of(4, 0), Position.NONE);
+    }
+
+    @Test
     void theFloorOfAnEarlierReleaseAppliesToItsWholeCut() {
         ByteBuffer bytes = ByteBuffer.allocate(27)
                 .put(new byte[] {1, 0, 1})

@@ -168,7 +168,7 @@ final class CutChooser {
         List<Token.Mark> lower = TokenMarks.in(definition, after);
         long[] positions = new long[definition.partitionCount()];
         marks.forEach(mark -> positions[mark.partition()] = Math.max(positions[mark.partition()], mark.position()));
-        Cut named = joinedCuts(definition, at, marks);
+        Cut named = joinedCuts(definition, at);
 
         long[] boundary = catalog.knownBoundary(definition.id());
         List<Token.Mark> doubted =
@@ -200,15 +200,24 @@ final class CutChooser {
     }
 
     /** Null if the tokens are all of writes, which must then cover the table. */
-    private static @Nullable Cut joinedCuts(TableDefinition table, List<Token> at, List<Token.Mark> marks) {
+    private static @Nullable Cut joinedCuts(TableDefinition table, List<Token> at) {
+        if (at.stream().anyMatch(Token::onlyCovers)) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "An 'at' token is of a batch whose own position is no longer known, and covers later rows too; pass it as 'after'");
+        }
         Cut joined = at.stream()
                 .flatMap(token -> token.cuts().stream())
                 .filter(cut -> cut.tableId() == table.id())
                 .reduce(Cut::join)
                 .orElse(null);
         if (joined == null) {
-            long covered =
-                    marks.stream().mapToInt(Token.Mark::partition).distinct().count();
+            long covered = at.stream()
+                    .flatMap(Token::allMarks)
+                    .filter(mark -> mark.tableId() == table.id())
+                    .mapToInt(Token.Mark::partition)
+                    .distinct()
+                    .count();
             if (covered < table.partitionCount()) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_TOKEN,

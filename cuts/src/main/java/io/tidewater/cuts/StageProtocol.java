@@ -1,8 +1,6 @@
 package io.tidewater.cuts;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
@@ -11,17 +9,13 @@ import io.tidewater.cuts.route.Round;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
-import io.tidewater.spi.node.Peers;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What nodes ask a partition's leader about its stages. */
 final class StageProtocol {
     /** What every leader is told of a wait. Its own part is the marks. */
     record Await(long tableId, Stage stage, int timeoutMillis) {}
-
-    record LoneAwait(Await terms, List<Token.Mark> marks) {}
 
     /** What a leader must have replicated before it gives its part of a cut. */
     record After(List<Token.Mark> marks, int timeoutMillis) {
@@ -92,10 +86,6 @@ final class StageProtocol {
     static final GroupMethod<Await, List<Token.Mark>, List<Token.Mark>> AWAIT =
             new GroupMethod<>(700, "wait", Method.Lane.CONTROL, Codec.of(Await.class), MARKS, MARKS, false);
 
-    /** The same for one leader that the fan-out could not reach, since only the link to it may be broken. */
-    static final Method<LoneAwait, List<Token.Mark>> AWAIT_ALONE =
-            new Method<>(705, "wait", Method.Lane.CONTROL, Codec.of(LoneAwait.class), MARKS).withDetours();
-
     /** Gives the replicated positions of the table with this ID. Every query asks it of every leader. */
     static final GroupMethod<Long, After, Replicated> CUT =
             new GroupMethod<>(701, "cut", Method.Lane.CONTROL, Codecs.LONG, AFTER, REPLICATED, true);
@@ -112,27 +102,13 @@ final class StageProtocol {
     static final GroupMethod<Change, Long, Empty> CHANGE = new GroupMethod<>(
             703, "watch", Method.Lane.CONTROL, Codec.of(Change.class), Codecs.LONG, Codecs.NOTHING, false);
 
+    /** Gives the last row before each start record, from any replica. */
+    static final GroupMethod<Empty, List<Token.Mark>, List<Long>> LAST_ROWS = new GroupMethod<>(
+            706, "last rows", Method.Lane.CONTROL, Codecs.NOTHING, MARKS, Codecs.listOf(Codecs.LONG), false);
+
     /** Asks the leaders of some marks to wait until a stage has passed them. */
     static Round<Token.Mark> awaiting(Fanout fanout, long tableId, Supplier<Stage> stage, Deadline deadline) {
         return marks -> fanout.ask(AWAIT, new Await(tableId, stage.get(), deadline.remainingMillis()), marks, deadline);
-    }
-
-    /** The same, and then once more by a detour for each leader that was not reached. */
-    static Round<Token.Mark> awaitingAnyWay(Peers peers, long tableId, Supplier<Stage> stage, Deadline deadline) {
-        Round<Token.Mark> direct = awaiting(peers.fanout(), tableId, stage, deadline);
-        return marks -> Round.each(
-                direct.ask(marks),
-                (leader, rest) -> rest.exceptionallyCompose(failure -> {
-                    if (TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE || deadline.hasPassed()) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    Await terms = new Await(tableId, stage.get(), deadline.remainingMillis());
-                    return peers.call(
-                            leader,
-                            AWAIT_ALONE,
-                            new LoneAwait(terms, marks.getOrDefault(leader, List.of())),
-                            terms.timeoutMillis());
-                }));
     }
 
     private StageProtocol() {}

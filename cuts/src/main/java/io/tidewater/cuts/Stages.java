@@ -16,10 +16,11 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.NodeContext;
-import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,13 +43,13 @@ public final class Stages implements Cuts {
     /** How long a leader that has just given its figures gets to say whether a token has survived. */
     private static final long CHECK_MILLIS = 2_000;
 
-    private final Peers peers;
     private final Fanout fanout;
     private final Cluster cluster;
     private final Tables tables;
     private final LeaderRouter router;
     private final CutChooser chooser;
     private final FloorsInForce floors;
+    private final StartRecords starts;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableMemory> memories = new ConcurrentHashMap<>();
@@ -60,14 +61,14 @@ public final class Stages implements Cuts {
             LeaderRouter router,
             StageSources sources,
             ScheduledExecutorService timer) {
-        this.peers = node.peers();
-        this.fanout = peers.fanout();
+        this.fanout = node.peers().fanout();
         this.cluster = cluster;
         this.tables = tables;
         this.router = router;
         this.executor = timer;
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
+        this.starts = new StartRecords(fanout, cluster);
         this.chooser = new CutChooser(
                 fanout, router, catalog, tables, floors, new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
@@ -84,18 +85,12 @@ public final class Stages implements Cuts {
                 StageProtocol.AWAIT,
                 (wait, marks, _) -> waits.awaitServed(
                         wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
-        peers.serve(
-                StageProtocol.AWAIT_ALONE,
-                (lone, _) -> waits.awaitServed(
-                        lone.terms().tableId(),
-                        lone.marks(),
-                        lone.terms().stage(),
-                        Deadline.afterMillis(lone.terms().timeoutMillis())));
         fanout.serve(
                 StageProtocol.CUT,
                 (tableId, after, _) -> waits.await(
                                 tableId, after.marks(), Stage.REPLICATED, Deadline.afterMillis(after.timeoutMillis()))
                         .thenCompose(_ -> figures.replicated(tableId)));
+        fanout.serve(StageProtocol.LAST_ROWS, (_, marks, _) -> sources.hotTier().lastRowsBefore(marks));
         fanout.serve(StageProtocol.VOUCH, (led, _, _) -> figures.vouched(led.tableId(), led.leaderId()));
         fanout.serve(
                 StageProtocol.FIGURES,
@@ -108,6 +103,38 @@ public final class Stages implements Cuts {
 
     @Override
     public CompletableFuture<Chosen> choose(
+            long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
+        return StartRecords.orWithout(
+                Stream.concat(after.stream(), at.stream()).toList(),
+                chooseAsGiven(tableId, after, at, staleOk, deadline),
+                lowered -> chooseAsGiven(tableId, lowered.apply(after), lowered.apply(at), staleOk, deadline)
+                        .thenApply(chosen -> new Chosen(chosen.cut(), chosen.behind(), true)));
+    }
+
+    @Override
+    public CompletableFuture<Token> forClient(Token token) {
+        return starts.complete(token);
+    }
+
+    /** The figures as a client with this access gets them. */
+    public CompletableFuture<Watermarks> forClient(TableProgress progress, Access access) {
+        Map<String, Watermarks.Stage> stages =
+                new LinkedHashMap<>(progress.shownTo(access).toWatermarks().stages());
+        Map<String, CompletableFuture<Token>> tokens = new HashMap<>();
+        stages.forEach((name, stage) -> {
+            if (stage.token() != null) {
+                tokens.put(name, forClient(stage.token()));
+            }
+        });
+        return CompletableFuture.allOf(tokens.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    tokens.forEach((name, token) -> stages.computeIfPresent(
+                            name, (_, stage) -> new Watermarks.Stage(token.join(), stage.positions(), stage.behind())));
+                    return new Watermarks(stages);
+                });
+    }
+
+    private CompletableFuture<Chosen> chooseAsGiven(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
         CompletableFuture<?>[] named = TokenMarks.tablesOf(
                         Stream.concat(after.stream(), at.stream()).toList())
@@ -194,8 +221,10 @@ public final class Stages implements Cuts {
                 .map(tableId -> tables.ofToken(tableId, deadline)
                         .thenCompose(table -> {
                             requireAnyRight(access, table.definition());
-                            return await(
-                                    table.definition(), TokenMarks.in(table.definition(), tokens), stageName, deadline);
+                            return StartRecords.orWithout(
+                                    tokens,
+                                    await(table.definition(), tokens, stageName, deadline),
+                                    lowered -> await(table.definition(), lowered.apply(tokens), stageName, deadline));
                         })
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -212,14 +241,21 @@ public final class Stages implements Cuts {
         return TokenMarks.tablesOf(tokens).stream()
                 .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
                     requireAnyRight(access, table.definition());
-                    List<Token.Mark> marks = TokenMarks.in(table.definition(), tokens);
-                    // The figures come first: a row that is lost after the check would seem passed by any later figure.
-                    long[] committed = catalog.knownBoundary(tableId);
-                    return progress(tableId, deadline)
-                            .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
-                                    .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)));
+                    return StartRecords.orWithout(
+                            tokens,
+                            progressOf(table.definition(), tokens, deadline),
+                            lowered -> progressOf(table.definition(), lowered.apply(tokens), deadline));
                 }))
                 .toList();
+    }
+
+    private CompletableFuture<TokenProgress> progressOf(TableDefinition table, List<Token> tokens, Deadline deadline) {
+        List<Token.Mark> marks = TokenMarks.in(table, tokens);
+        // The figures come first: a row that is lost after the check would seem passed by any later figure.
+        long[] committed = catalog.knownBoundary(table.id());
+        return progress(table.id(), deadline)
+                .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
+                        .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)));
     }
 
     /** The partitions of which nobody can say now whether their marks have survived. It fails if one is lost. */
@@ -249,11 +285,12 @@ public final class Stages implements Cuts {
     }
 
     private CompletableFuture<Void> await(
-            TableDefinition table, List<Token.Mark> marks, String stageName, Deadline deadline) {
+            TableDefinition table, List<Token> tokens, String stageName, Deadline deadline) {
+        List<Token.Mark> marks = TokenMarks.in(table, tokens);
         Stage stage = stageOf(table, stageName);
         // A view that is dropped meanwhile ends the wait.
-        Round<Token.Mark> round = StageProtocol.awaitingAnyWay(
-                peers,
+        Round<Token.Mark> round = StageProtocol.awaiting(
+                fanout,
                 table.id(),
                 () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
                 deadline);

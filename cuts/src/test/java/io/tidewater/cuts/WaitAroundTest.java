@@ -25,12 +25,12 @@ class WaitAroundTest {
             Peers asker = nodes.get(0).context().peers();
             asker.locate("third", nodes.get(2).address());
             LoopbackNode.introduce(nodes.subList(1, 3));
-            nodes.get(1).context().peers().serve(StageProtocol.AWAIT_ALONE, (lone, _) -> {
-                assertThat(lone.terms().stage()).isEqualTo(Stage.DURABLE);
-                return CompletableFuture.completedFuture(lone.marks().subList(1, 2));
+            nodes.get(1).context().peers().fanout().serve(StageProtocol.AWAIT, (terms, marks, _) -> {
+                assertThat(terms.stage()).isEqualTo(Stage.DURABLE);
+                return CompletableFuture.completedFuture(marks.subList(1, 2));
             });
             Deadline deadline = Deadline.afterMillis(30_000);
-            Round<Token.Mark> round = StageProtocol.awaitingAnyWay(asker, 1, () -> Stage.DURABLE, deadline);
+            Round<Token.Mark> round = StageProtocol.awaiting(asker.fanout(), 1, () -> Stage.DURABLE, deadline);
             List<Token.Mark> marks = List.of(new Token.Mark(1, 0, 5), new Token.Mark(1, 1, 7));
 
             List<Token.Mark> left = null;

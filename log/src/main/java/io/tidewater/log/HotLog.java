@@ -3,6 +3,7 @@ package io.tidewater.log;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -48,6 +49,17 @@ final class HotLog implements HotTier, SealSource {
     @Override
     public void keepAfter(long tableId, long @Nullable [] positions) {
         thread.execute(() -> node.keepAfter(tableId, positions));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> lastRowsBefore(List<Token.Mark> starts) {
+        CompletableFuture<List<Long>> answer = new CompletableFuture<>();
+        thread.submit(
+                () -> answer.complete(starts.stream().map(node::lastRowBefore).toList()),
+                () -> answer.completeExceptionally(
+                        new TidewaterException(ErrorCode.UNAVAILABLE, "The log has stopped")),
+                0);
+        return answer;
     }
 
     @Override

@@ -85,7 +85,7 @@ class LogPartTest {
         assertThat(write("a", 8).join()).isEqualTo(new WriteAck(Level.REPLICATED, TABLE, 0, at(9 * ROWS), ROWS, true));
         Problem tooOld = problem(write("a", 7));
         assertThat(tooOld.code()).isEqualTo(ErrorCode.ALREADY_WRITTEN);
-        assertThat(tooOld.token()).isEqualTo(Token.of(TABLE, 0, at(9 * ROWS)));
+        assertThat(tooOld.token()).isEqualTo(Token.of(TABLE, 0, at(9 * ROWS)).asCovering());
         Problem gap = problem(write("a", 41));
         assertThat(gap.code()).isEqualTo(ErrorCode.SEQUENCE_GAP);
         assertThat(gap.nextSequence()).isEqualTo(40);
@@ -140,9 +140,8 @@ class LogPartTest {
         assertThat(status("a", 50).token()).isEqualTo(Token.of(TABLE, 0, at(51 * ROWS)));
     }
 
-    /** A known issue: nothing keeps the position of such a batch. Its token should be its own, and only covers it. */
     @Test
-    void expectedFailureOfTheTokenOfAnOldBatchThatHasLeftTheLog() {
+    void theTokenOfAnOldBatchThatHasLeftTheLogSaysThatItOnlyCoversIt() {
         writeAndSeal(2_000);
         Waiting.await("the first batch has left the log", () -> {
             try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(ROWS)))) {
@@ -153,6 +152,7 @@ class LogPartTest {
         WriteStatus status = status("a", 0);
         assertThat(status.level()).isEqualTo(Level.DURABLE);
         assertThat(status.token().marks().getFirst().position()).isGreaterThan(at(ROWS));
+        assertThat(Token.parse(status.token().toString()).onlyCovers()).isTrue();
     }
 
     @Test

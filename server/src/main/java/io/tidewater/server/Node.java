@@ -217,7 +217,13 @@ public final class Node implements AutoCloseable {
         laterWrites.complete(writes);
 
         Services services = new Services(
-                cluster, tables, writes, stages, query.sql(), query.shortReads(), own(new Workers(own.cores())));
+                cluster,
+                tables,
+                writes,
+                stages,
+                query.sql(),
+                query.shortReads().mapCuts(stages::forClient),
+                own(new Workers(own.cores())));
         new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new Tickets(context, routes), routes);

@@ -1,39 +1,153 @@
 package io.tidewater.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.TokenSet;
+import io.tidewater.core.Position;
+import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Every partition gets a new epoch while the store is down, and then all disks are lost, and its start record with them. */
 class RestoredCutTest {
-    /** An open bug: the cut should be read, since it has lost no row. It names start records that were not yet durable. */
+    private static final String COUNT = "SELECT count(*) FROM kept";
+
+    private static InProcessCluster cluster;
+    private static List<String> cuts;
+    private static String cutOfLostRows;
+
+    @BeforeAll
+    static void restore(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE kept (id BIGINT) WITH (partitions = 3)");
+        cluster.sql(0, "CREATE TABLE lost (id BIGINT) WITH (partitions = 1)");
+        write("kept", "durable");
+        cluster.setStoreFaults("{\"down\": true}");
+        write("lost", "replicated");
+        for (int node = 0; node < InProcessCluster.NODES; node++) {
+            cluster.stop(node);
+            cluster.start(node);
+            cluster.awaitServing(node);
+        }
+        cutOfLostRows = cutOf("FROM lost");
+        cuts = List.of(cutOf(COUNT), replicatedWatermark());
+        IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
+        for (String node : List.of("n1", "n2", "n3")) {
+            PathUtils.deleteDirectory(directory.resolve(node));
+        }
+        cluster.setStoreFaults("{}");
+        IntStream.range(0, InProcessCluster.NODES).forEach(cluster::start);
+        IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+        write("kept", "durable");
+        write("kept", "durable");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
     @Test
-    void expectedFailureOfACutWhoseRowsAllSurvivedARestore(@TempDir Path directory) throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of())) {
-            cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 6)");
-            cluster.setStoreFaults("{\"down\": true}");
-            cluster.stop(2);
-            cluster.start(2);
-            cluster.awaitServing(2);
-            String cut = cluster.sql(0, "SELECT count(*) FROM t").get("cut").asText();
+    void aCutWhoseRowsAllSurvivedIsRead() {
+        for (String cut : cuts) {
+            assertThat(Token.parse(cut).starts()).hasSize(3);
+            assertThat(count(Map.of("at", List.of(cut)))).isEqualTo(1);
+            assertThat(count(Map.of("after", List.of(cut)))).isEqualTo(3);
+            assertThat(count(Map.of("since", List.of(cut)))).isEqualTo(2);
+            assertThat(count(Map.of("since", List.of(cut), "at", List.of(cut)))).isZero();
+            assertThat(count(Map.of("since", List.of(cut), "follow", "replicated")))
+                    .isEqualTo(2);
+        }
+    }
 
-            IntStream.range(0, 3).forEach(cluster::stop);
-            for (String node : List.of("n1", "n2", "n3")) {
-                PathUtils.deleteDirectory(directory.resolve(node));
-            }
-            cluster.setStoreFaults("{}");
-            IntStream.range(0, 3).forEach(cluster::start);
-            IntStream.range(0, 3).forEach(cluster::awaitServing);
+    @Test
+    void itReachesItsStagesAlsoWhenMerged() {
+        TokenSet merged = new TokenSet();
+        merged.add(Token.parse(cuts.getFirst()));
+        for (String token : List.of(cuts.getFirst(), merged.token().toString())) {
+            post("/v1/wait", Map.of("tokens", List.of(token), "stage", "durable"))
+                    .ok();
+            post("/v1/progress", Map.of("tokens", List.of(token))).ok();
+            assertThat(count(Map.of("at", List.of(token)))).isEqualTo(1);
+        }
+    }
 
-            cluster.post(
-                            0,
-                            "/v1/sql",
-                            Map.of("sql", "SELECT count(*) FROM t", "at", List.of(cut), "timeout_ms", 120_000))
+    @Test
+    void aCutThatLostRowsBeforeItsStartRecordIsLost() {
+        assertThat(Token.parse(cutOfLostRows).lastRows()).hasSize(1);
+        for (String use : List.of("at", "after", "since")) {
+            post("/v1/sql", Map.of("sql", "FROM lost", use, List.of(cutOfLostRows)))
                     .error(410, "POSITION_LOST");
         }
+        post("/v1/wait", Map.of("tokens", List.of(cutOfLostRows), "stage", "durable"))
+                .error(410, "POSITION_LOST");
+    }
+
+    @Test
+    void theCutOfAShortReadNamesItsLastRowsToo() {
+        cluster.sql(0, "CREATE TABLE idle (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
+
+        assertThat(Token.parse(cutOfAShortRead()).lastRows().values()).containsExactly(Position.NONE);
+    }
+
+    /** EXPLAIN reads no file, so it does without the store. */
+    private static String cutOf(String query) {
+        return post("/v1/sql", Map.of("sql", "EXPLAIN " + query))
+                .ok()
+                .get("cut")
+                .asText();
+    }
+
+    private static String cutOfAShortRead() {
+        String[] cut = new String[1];
+        InProcessCluster.eventually(() -> {
+            long before = shortReads();
+            InProcessCluster.Answer answer = post("/v1/sql", Map.of("sql", "SELECT id FROM idle WHERE id = 7"));
+            cut[0] = answer.json().path("cut").asText();
+            return answer.status() == 200 && shortReads() > before;
+        });
+        return cut[0];
+    }
+
+    private static long shortReads() {
+        return cluster.metric(0, "short_reads_total") + cluster.metric(0, "trip_reads_total");
+    }
+
+    private static String replicatedWatermark() {
+        String[] token = new String[1];
+        InProcessCluster.eventually(() -> {
+            token[0] = cluster.send(cluster.request(1, "/v1/tables/kept/watermarks"))
+                    .ok()
+                    .at("/stages/replicated/token")
+                    .asText("");
+            return !token[0].isEmpty();
+        });
+        return token[0];
+    }
+
+    private static void write(String table, String level) {
+        cluster.write(0, table, "timeout_ms=120000&level=" + level, "{\"id\": 1}")
+                .ok();
+    }
+
+    private static long count(Map<String, ?> terms) {
+        Map<String, Object> body = new HashMap<>(terms);
+        body.put("sql", COUNT);
+        return post("/v1/sql", body).ok().at("/rows/0/0").asLong(-1);
+    }
+
+    private static InProcessCluster.Answer post(String path, Map<String, ?> terms) {
+        Map<String, Object> body = new HashMap<>(terms);
+        body.put("timeout_ms", 120_000);
+        return cluster.post(0, path, body);
     }
 }

@@ -126,6 +126,26 @@ class RetriesTest {
         assertThatThrownBy(() -> late.error(409, "FENCED")).isInstanceOf(AssertionError.class);
     }
 
+    @Test
+    void aJavaCallerHearsOfAnyBatchUnderGenerationZeroAndReadsAtNoCoveringToken(@TempDir Path directory)
+            throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        try (TidewaterClient client = cluster.client().build();
+                Producer producer = client.table("t").producer("java")) {
+            var ack = producer.add(0L, "first").join();
+
+            assertThat(client.table("t").status("java", 0, 0).join().token()).isEqualTo(ack.token());
+            assertThat(client.table("t").status("java", 1, 0).join().written()).isFalse();
+            assertThat(producer.add(1L, "not fenced").join().duplicate()).isFalse();
+
+            List<String> covering = List.of(ack.token().asCovering().toString());
+            cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "after", covering))
+                    .ok();
+            cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "at", covering)).error(400, "INVALID_TOKEN");
+        }
+    }
+
     private JsonNode status(Map<String, ?> request) {
         return answer(() -> cluster.post(0, "/v1/tables/t/status", request));
     }

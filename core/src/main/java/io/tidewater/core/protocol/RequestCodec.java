@@ -49,8 +49,7 @@ final class RequestCodec implements Codec<QueryRequest> {
 
     /** It is read at once, so that a damaged one is refused here. */
     private static Token readToken(ByteBuf in) {
-        Token unread = Token.ofBytes(Fields.readBytes(in));
-        return new Token(unread.marks(), unread.cuts());
+        return Token.ofBytes(Fields.readBytes(in)).checked();
     }
 
     private static void writeParameter(ByteBuf out, @Nullable Object value) {

@@ -31,8 +31,9 @@ public final class Prover implements Task.Step {
     public record Answer(int[] epochs) {}
 
     /** It fails with POSITION_LOST if any of the ranges has lost its last row. */
-    public static final Method<Question, Answer> ASK =
-            Method.of(603, "prove ranges", Method.Lane.BULK, Question.class, Answer.class);
+    public static final Method<Question, Answer> ASK = Method.of(
+                    603, "prove ranges", Method.Lane.BULK, Question.class, Answer.class)
+            .withDetours();
 
     private final long tableId;
     private final Neighbours parts;

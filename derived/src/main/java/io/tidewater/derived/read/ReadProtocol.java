@@ -124,7 +124,7 @@ final class ReadProtocol {
     static final GroupMethod<Plan, Share, Opened> OPEN =
             new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), SHARE, OPENED);
     static final Method<Cursor, Page> NEXT =
-            new Method<>(611, "read on", Method.Lane.BULK, Codec.of(Cursor.class), PAGE);
+            new Method<>(611, "read on", Method.Lane.BULK, Codec.of(Cursor.class), PAGE).withDetours();
     static final Method<Cursor, Empty> CLOSE = Method.of(612, "end read", Method.Lane.BULK, Cursor.class, Empty.class);
 
     private ReadProtocol() {}

@@ -7,7 +7,7 @@ import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Finds batches that their producers no longer remember. Such a batch is either among the records that the log still
@@ -21,6 +21,9 @@ final class BatchSearches {
 
     private static final int MAX_WAITING = 4_096;
 
+    /** If the batch has left the log, the position is the log's base, and neither it nor the generation is below the batch's. */
+    record Found(long position, int generation, boolean isExact) {}
+
     private final Local local;
     private final Deque<Search> waiting = new ArrayDeque<>();
     private int recordsLeft = RECORDS_PER_TICK;
@@ -30,8 +33,8 @@ final class BatchSearches {
         this.local = local;
     }
 
-    /** {@code found} hears the batch's position, or the base of the log if it lies before that. Otherwise the call is refused. */
-    void find(Leadership leadership, String producer, long sequence, Call<?> call, LongConsumer found) {
+    /** Unless {@code found} hears of the batch, the call is refused. */
+    void find(Leadership leadership, String producer, long sequence, Call<?> call, Consumer<Found> found) {
         if (waiting.size() >= MAX_WAITING) {
             call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
                     .withOutcome(Outcome.NOT_WRITTEN)
@@ -76,10 +79,10 @@ final class BatchSearches {
         private final String producer;
         private final long sequence;
         private final Call<?> call;
-        private final LongConsumer found;
+        private final Consumer<Found> found;
         private long number;
 
-        Search(Leadership leadership, String producer, long sequence, Call<?> call, LongConsumer found) {
+        Search(Leadership leadership, String producer, long sequence, Call<?> call, Consumer<Found> found) {
             this.leadership = leadership;
             this.producer = producer;
             this.sequence = sequence;
@@ -108,17 +111,18 @@ final class BatchSearches {
                 LogRecord record = replica.read(++number);
                 recordsLeft--;
                 bytesLeft -= record.sizeBytes();
-                if (record.kind() == LogRecord.Kind.ROWS
-                        && record.sequence() >= sequence
+                boolean isFence = record.kind() == LogRecord.Kind.FENCE;
+                if (record.sequence() >= sequence + (isFence ? 1 : 0)
                         && record.origin().producer().equals(producer)) {
-                    if (record.sequence() > sequence) {
-                        break;
-                    }
-                    found.accept(record.position());
+                    boolean isExact = record.sequence() == sequence;
+                    found.accept(new Found(
+                            isExact ? record.position() : replica.basePosition(),
+                            record.origin().generation() - (isFence ? 1 : 0),
+                            isExact));
                     return true;
                 }
             }
-            found.accept(replica.basePosition());
+            found.accept(new Found(replica.basePosition(), Integer.MAX_VALUE, false));
             return true;
         }
     }

@@ -136,7 +136,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case Item.Serving() -> out.writeByte(15);
             case Item.Through(long number) -> out.writeByte(16).writeLong(number);
             case Item.Noted(long number) -> out.writeByte(17).writeLong(number);
-            case Fence() -> out.writeByte(9);
+            case Fence(long unansweredMillis) -> out.writeByte(9).writeLong(unansweredMillis);
             case Fenced(LogSummary log, LogMark durable, boolean counts, List<Item.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
                 writeMark(durable, out);
@@ -164,7 +164,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 6 -> new Resume(in.readLong(), in.readLong());
             case 7 -> new Install(readBytes(in, view));
             case 8 -> new Refused(in.readInt());
-            case 9 -> new Fence();
+            case 9 -> new Fence(in.readLong());
             case 10 ->
                 new Fenced(
                         readSummary(in),

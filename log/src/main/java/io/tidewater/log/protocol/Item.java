@@ -53,7 +53,7 @@ public record Item(PartitionId partition, int epoch, Body body) {
     public record Refused(int fence) implements Body {}
 
     /** New leader to replica: take nothing more from earlier epochs, and answer with {@link Fenced}. */
-    public record Fence() implements Body {}
+    public record Fence(long unansweredMillis) implements Body {}
 
     /**
      * A replica's answer to a fence.

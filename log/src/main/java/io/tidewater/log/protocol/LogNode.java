@@ -152,7 +152,10 @@ public final class LogNode {
             case Message.Pong pong -> leaders.link(from).onPong(pong);
             case Message.SessionEnded _ -> leaders.link(from).ping();
             case Message.Ack ack -> leaders.onAck(leaders.link(from), ack);
-            case Message.Ask ask -> Witness.answer(local, partitions, from, envelope.runId(), ask.items());
+            case Message.Ask ask -> {
+                leaders.link(from).noteAsked(ask.items());
+                Witness.answer(local, partitions, from, envelope.runId(), ask.items());
+            }
             case Message.Tell tell -> recoveries.onTell(from, envelope.runId(), tell.items());
             case Message.Compare compare -> tails.onCompare(from, compare);
             case Message.Compared compared -> vouching.onCompared(from, compared);
@@ -226,6 +229,12 @@ public final class LogNode {
     /** See {@link io.tidewater.spi.log.PartitionLogs#provePositionsFor}. */
     public void proveFor(long tableId, String leaderId, Consumer<long[]> answer) {
         vouching.prove(tableId, leaderId, answer);
+    }
+
+    /** See {@link io.tidewater.spi.log.HotTier#lastRowsBefore}. */
+    public long lastRowBefore(Token.Mark start) {
+        Partition partition = partitions.find(start.tableId(), start.partition());
+        return partition == null ? Token.UNKNOWN : partition.replica.lastRowBefore(start.position());
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#keepAfter}. */

@@ -63,7 +63,10 @@ final class Recoveries {
         awake = false;
         long now = local.now();
         running.values().removeIf(recovery -> recovery.isOvertaken() || finish(recovery, now));
-        asks.forEach((nodeId, items) -> local.send(nodeId, new Message.Ask(items)));
+        asks.forEach((nodeId, items) -> {
+            leaders.link(nodeId).noteAsked(items);
+            local.send(nodeId, new Message.Ask(items));
+        });
         asks.clear();
         for (long tableId : List.copyOf(awaitingCatalog.keySet())) {
             if (catalogsBeingRead.add(tableId)) {

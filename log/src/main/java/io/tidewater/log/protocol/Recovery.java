@@ -220,7 +220,7 @@ final class Recovery {
         } else if (now >= askAtMillis) {
             askAtMillis =
                     now + Math.clamp((now - stepSinceMillis) / 4, Timing.TICK_MILLIS / 2, Timing.SILENCE_MILLIS / 4);
-            ask(predecessor, new Item.Fence());
+            ask(predecessor, new Item.Fence(now - stepSinceMillis));
         }
     }
 
@@ -248,7 +248,7 @@ final class Recovery {
         } else if (now >= askAtMillis) {
             // A blocked recovery asks less and less often.
             askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, ASK_AGAIN_MILLIS, Timing.SILENCE_MILLIS / 4);
-            missing.forEach(nodeId -> ask(nodeId, new Item.Fence()));
+            missing.forEach(nodeId -> ask(nodeId, new Item.Fence(now - stepSinceMillis)));
         }
     }
 

@@ -39,6 +39,9 @@ final class ReplicaLink {
     private long answeredPingMillis = Long.MIN_VALUE;
     private long reconnectedMillis;
     private long stuckMillis = RECONNECT_MILLIS;
+    /** For how long a fence between the two nodes had gone unanswered, if one was sent since the last ping. */
+    private long fenceMillis;
+
     private long leaseUntilMillis = Long.MIN_VALUE;
     private float fill;
 
@@ -120,6 +123,15 @@ final class ReplicaLink {
         }
     }
 
+    /** Either end's line may be the dead one, which nothing else would show while no rows are on it. */
+    void noteAsked(List<Item> items) {
+        for (Item item : items) {
+            if (item.body() instanceof Item.Fence(long unansweredMillis)) {
+                fenceMillis = Math.max(fenceMillis, unansweredMillis);
+            }
+        }
+    }
+
     /** Time in which this node did not run says nothing about the peer. */
     void forgive(long millis) {
         heardMillis = Math.min(local.now(), heardMillis + millis);
@@ -141,7 +153,9 @@ final class ReplicaLink {
         if (nowMillis - reconnectedMillis > 2 * MAX_STUCK_MILLIS && !waiting) {
             stuckMillis = RECONNECT_MILLIS;
         }
-        boolean stuck = waiting && nowMillis - Math.max(progressMillis, reconnectedMillis) > stuckMillis;
+        boolean stuck = (waiting || fenceMillis > stuckMillis)
+                && nowMillis - Math.max(progressMillis, reconnectedMillis) > stuckMillis;
+        fenceMillis = 0;
         if (silent ? reconnectedMillis <= heardMillis || nowMillis - reconnectedMillis > RECONNECT_MILLIS : stuck) {
             stuckMillis = silent ? stuckMillis : Math.min(2 * stuckMillis, MAX_STUCK_MILLIS);
             reconnectedMillis = nowMillis;

@@ -22,7 +22,7 @@ import io.tidewater.spi.log.Tenure;
 import io.tidewater.spi.node.Metrics;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,16 +169,30 @@ final class Sequencer {
             reportWritten(leadership, writer, request, call);
         } else if (tenure.generation() > generation && !tenure.mixed()) {
             reportFenced(leadership, writer, request, call);
+        } else if (tenure.generation() <= generation) {
+            refuse(leadership, writer, unknown(request, generation, writer.producer), call);
         } else {
-            Problem unknown = Problem.of(
-                            ErrorCode.FENCED,
-                            "Sequence %d of producer '%s' is written, but it is no longer known whether generation %d wrote it"
-                                    .formatted(request.sequence(), ProducerNames.idOf(request.producer()), generation))
-                    .withGeneration(writer.producer.generation())
-                    .withNextSequence(writer.producer.nextSequence())
-                    .withOutcome(Outcome.UNKNOWN);
-            refuse(leadership, writer, unknown, call);
+            // The state no longer tells these generations apart, as after an upgrade, but each record names its own.
+            searches.find(leadership, request.producer(), request.sequence(), call, found -> {
+                if (found.generation() <= generation && !mayBeReissued) {
+                    reportWritten(leadership, writer, request, call);
+                } else if (found.generation() > generation && found.isExact()) {
+                    reportFenced(leadership, writer, request, call);
+                } else {
+                    refuse(leadership, writer, unknown(request, generation, writer.producer), call);
+                }
+            });
         }
+    }
+
+    private static Problem unknown(StatusRequest request, int generation, Producer producer) {
+        return Problem.of(
+                        ErrorCode.FENCED,
+                        "Sequence %d of producer '%s' is written, but it is no longer known whether generation %d wrote it"
+                                .formatted(request.sequence(), ProducerNames.idOf(request.producer()), generation))
+                .withGeneration(producer.generation())
+                .withNextSequence(producer.nextSequence())
+                .withOutcome(Outcome.UNKNOWN);
     }
 
     /** For attempts that need no new fence. */
@@ -231,9 +245,10 @@ final class Sequencer {
     private void reportWritten(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
         Producer producer = writer.producer;
         Replica replica = leadership.partition.replica;
-        LongConsumer report = position -> {
+        Consumer<Token> report = token -> {
+            long position = token.marks().getFirst().position();
             Level level = position <= replica.durablePosition() ? Level.DURABLE : Level.REPLICATED;
-            WriteStatus written = statusOf(request, producer, level, token(leadership, position));
+            WriteStatus written = statusOf(request, producer, level, token);
             long record = writer.lastRecord;
             Runnable answer = () -> {
                 if (hasLease(leadership)) {
@@ -250,10 +265,15 @@ final class Sequencer {
             }
         };
         long covering = producer.positionCovering(request.sequence());
-        if (producer.remembers(request.sequence()) || covering <= replica.basePosition()) {
-            report.accept(covering);
+        if (producer.remembers(request.sequence())) {
+            report.accept(token(leadership, covering));
+        } else if (covering <= replica.basePosition()) {
+            report.accept(token(leadership, covering).asCovering());
         } else {
-            searches.find(leadership, request.producer(), request.sequence(), call, report);
+            searches.find(leadership, request.producer(), request.sequence(), call, found -> {
+                Token token = token(leadership, found.position());
+                report.accept(found.isExact() ? token : token.asCovering());
+            });
         }
     }
 
@@ -338,7 +358,7 @@ final class Sequencer {
                         ErrorCode.ALREADY_WRITTEN,
                         write + "was written too long ago to compare; the next is " + next,
                         producer)
-                .withToken(token(leadership, covering));
+                .withToken(token(leadership, covering).asCovering());
     }
 
     /** Its generation is not above the write's, which tells it from a fence. */

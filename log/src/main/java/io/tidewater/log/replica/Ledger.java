@@ -67,6 +67,14 @@ final class Ledger {
         return next < epochEnds.length && Position.epoch(epochEnds[next]) == Position.epoch(position);
     }
 
+    /** The last row before a start record that it has applied, or {@link Position#NONE}. */
+    long lastRowBefore(long start) {
+        return Arrays.stream(epochEnds)
+                .filter(end -> end < start && !Position.isStart(end))
+                .max()
+                .orElse(Position.NONE);
+    }
+
     /** Without what is on the shelves. */
     PartitionState toState() {
         return new PartitionState(partition, from, to, epochEnds, producers.onHeap());

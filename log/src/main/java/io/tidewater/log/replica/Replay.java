@@ -74,7 +74,6 @@ public final class Replay {
             moved = extend(moved, record, location);
             return;
         }
-        moved = null;
         index = extend(index, record, location);
         // Applied as the scan passes, while the pages are at hand.
         applyThrough(record.committed());
@@ -120,8 +119,8 @@ public final class Replay {
         snapshotBytes = payload.byteSize();
         if (snapshot.movedRecords() != Snapshot.KEEPS_RECORDS) {
             index = snapshot.movedRecords() == 0 ? null : moved;
+            moved = null;
         }
-        moved = null;
         if (index == null || index.lastNumber() < durable.recordNumber()) {
             index = new RecordIndex(wal, durable);
         }

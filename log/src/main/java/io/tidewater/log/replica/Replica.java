@@ -2,6 +2,7 @@ package io.tidewater.log.replica;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
+import io.tidewater.core.Token;
 import io.tidewater.log.wal.EntryType;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.LogMark;
@@ -47,7 +48,7 @@ public final class Replica {
     /** How much of {@link #durable} the shared log says, and so a restart would know. */
     private long noted;
 
-    /** The records that an unfinished {@link #relocate} has copied. A new record, snapshot or durable mark ends it. */
+    /** The records after {@link #durable} that an unfinished {@link #relocate} has copied. */
     private @Nullable RecordIndex moved;
 
     /** A restart starts from the snapshot in this segment, and needs the records after {@link #snapshotDurable}. */
@@ -135,6 +136,22 @@ public final class Replica {
     /** Whether a position of an epoch that a committed start record has closed is in the log. */
     public boolean survived(long position) {
         return ledger.survived(position);
+    }
+
+    /** See {@link Token#lastRows}. All logs that have a start record agree on what precedes it, committed or not. */
+    public long lastRowBefore(long start) {
+        long applied = ledger.to().position();
+        boolean isHeld = start > applied
+                ? index.position(index.lastThroughPosition(start)) == start
+                : Position.proves(applied, start) || ledger.survived(start);
+        if (!hasLog || !isHeld) {
+            return Token.UNKNOWN;
+        }
+        long position = start;
+        while (position > applied && Position.isStart(position)) {
+            position = index.position(index.lastThroughPosition(position - 1));
+        }
+        return Position.isStart(position) ? ledger.lastRowBefore(position) : position;
     }
 
     /** A producer's committed state. */
@@ -302,7 +319,11 @@ public final class Replica {
         synchronized (this) {
             durable = through;
         }
-        moved = null;
+        if (moved != null && through < moved.lastNumber()) {
+            moved.trimThrough(through);
+        } else {
+            moved = null;
+        }
         publish();
     }
 
@@ -368,11 +389,6 @@ public final class Replica {
         return write(snapshot(Snapshot.KEEPS_RECORDS));
     }
 
-    /** Whether it has taken no record in the newest two segments. */
-    boolean isQuiet() {
-        return liesThrough(lastNumber(), Wal.segmentOf(wal.end()) - 2);
-    }
-
     /**
      * Copies the records that are not durable to the end of the shared log, and lets go of the others. False if more than
      * about so many bytes were left, or the disk is full; the next call goes on from there.
@@ -396,6 +412,7 @@ public final class Replica {
         synchronized (this) {
             index = copies;
         }
+        moved = null;
         return true;
     }
 
@@ -470,7 +487,6 @@ public final class Replica {
             return false;
         }
         long location = wal.append(EntryType.SNAPSHOT, bytes, Wal.NO_BYTES);
-        moved = null;
         noteSnapshot(location, snapshot.durable().recordNumber(), bytes.byteSize());
         return true;
     }
@@ -479,7 +495,6 @@ public final class Replica {
         synchronized (this) {
             index.add(position, location, sizeBytes);
         }
-        moved = null;
         uncommittedBytes += sizeBytes;
         share.add(sizeBytes);
         if (share.isHeapFull()) {
@@ -505,6 +520,9 @@ public final class Replica {
         uncommittedBytes -= bytes;
         share.remove(bytes, lastNumber() - number);
         heardCommitted = Math.min(heardCommitted, number);
+        if (moved != null && number < moved.lastNumber()) {
+            moved.truncateAfter(number);
+        }
         synchronized (this) {
             index.truncateAfter(number);
         }

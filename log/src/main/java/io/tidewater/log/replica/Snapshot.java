@@ -28,7 +28,7 @@ import java.util.List;
  * </pre>
  *
  * @param state as of a committed record, at or after {@code durable}. Its producers follow those on the shelves
- * @param movedRecords {@link #KEEPS_RECORDS}, or the number of moved records just before it, which replace all others
+ * @param movedRecords {@link #KEEPS_RECORDS}, or the number of moved records before it, which replace all others
  * @param lineage that of its {@link Shelves}, on the node that wrote it
  */
 public record Snapshot(

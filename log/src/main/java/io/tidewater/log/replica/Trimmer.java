@@ -13,10 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a restart would rebuild from such a segment writes a snapshot, and shelves and stragglers' records are moved.
  */
 public final class Trimmer {
-    /**
-     * A replica is moved in one go, so this bounds how long the log's thread is held up. A larger one is moved in steps,
-     * and only while it is quiet, since each record that it takes would start the move again.
-     */
+    /** A replica is moved in one go, so this bounds how long the log's thread is held up. A larger one is moved in steps. */
     private static final long MAX_MOVED_BYTES = 256L << 20;
 
     /** Writing more than this in one step would show in acknowledgments. */
@@ -125,8 +122,7 @@ public final class Trimmer {
             if (replica.holdsUp(segment)) {
                 stragglers.add(replica);
                 movedBytes += replica.backlogBytes();
-                if ((replica.backlogBytes() > maxMovedBytes && !replica.isQuiet())
-                        || unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
+                if (unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
                     return false;
                 }
             }

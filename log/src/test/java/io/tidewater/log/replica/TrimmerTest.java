@@ -7,14 +7,21 @@ import io.tidewater.core.Position;
 import io.tidewater.log.Batches;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.log.LogMark;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class TrimmerTest {
@@ -23,8 +30,10 @@ class TrimmerTest {
 
     private final BlockingQueue<Runnable> done = new LinkedBlockingQueue<>();
 
-    @Test
-    void aStuckPartitionThatIsTooLargeToMoveAtOnceDoesNotPinTheLog(@TempDir Path folder) throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStuckPartitionThatIsTooLargeToMoveAtOnceDoesNotPinTheLog(boolean isWritten, @TempDir Path folder)
+            throws InterruptedException {
         try (FileDisk disk = new FileDisk(folder, done::add)) {
             Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1));
             Backlog backlog = newBacklog();
@@ -38,6 +47,9 @@ class TrimmerTest {
             for (int batch = 0; batch < 300; batch++) {
                 append(busy);
                 busy.learnDurable(busy.last());
+                if (isWritten) {
+                    append(stuck, 1);
+                }
                 trimmer.step(List.of(stuck, busy));
                 if (batch % 4 == 3) {
                     sync(wal);
@@ -52,11 +64,68 @@ class TrimmerTest {
                     .filter(replica -> replica.id().partition() == 0)
                     .findAny()
                     .orElseThrow();
-            assertThat(stuck.lastNumber()).isEqualTo(11);
-            for (int batch = 0; batch < 10; batch++) {
+            assertThat(stuck.lastNumber()).isEqualTo(isWritten ? 311 : 11);
+            for (int batch = 0; batch + 2 <= stuck.lastNumber(); batch++) {
                 assertThat(stuck.read(batch + 2).batch().column(0).longAt(0)).isEqualTo(batch + 1);
             }
         }
+    }
+
+    /** Its durable mark rises, and its newest records are replaced, between the steps of its moves. */
+    @Test
+    void aRestartFindsEveryRecordOfAPartitionThatChangedWhileItWasMoved(@TempDir Path folder)
+            throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(3);
+        List<LogMark> expected = List.of();
+        for (int run = 0; run < 12; run++) {
+            try (FileDisk disk = new FileDisk(folder, done::add)) {
+                Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(run));
+                Backlog backlog = newBacklog();
+                List<Replica> replicas = new ArrayList<>(Replay.run(wal, backlog));
+                if (run == 0) {
+                    replicas.addAll(List.of(started(0, wal, backlog), started(1, wal, backlog)));
+                    IntStream.range(0, 20).forEach(_ -> append(replicas.getFirst()));
+                }
+                replicas.sort(Comparator.comparingInt(replica -> replica.id().partition()));
+                Replica slow = replicas.getFirst();
+                Replica busy = replicas.getLast();
+                assertThat(replicas).hasSize(2);
+                assertThat(unsealed(slow)).containsAll(expected);
+                Trimmer trimmer = new Trimmer(wal, backlog, 64 << 10, 0, SEGMENT_BYTES, 16 << 10);
+                for (int batch = random.nextInt(40, 120); batch > 0; batch--) {
+                    append(busy);
+                    busy.learnDurable(busy.last());
+                    change(slow, random);
+                    trimmer.step(replicas);
+                    sync(wal);
+                }
+                expected = unsealed(slow);
+            }
+            done.clear();
+        }
+    }
+
+    private static void change(Replica replica, SplittableRandom random) {
+        int dice = random.nextInt(20);
+        if (dice == 0) {
+            append(replica);
+            append(replica);
+            replica.learnDurable(replica.mark(replica.durableNumber() + 1));
+        } else if (dice == 1) {
+            LogMark kept = replica.mark(replica.lastNumber() - 1);
+            long start = Position.of(Position.epoch(replica.last().position()) + 1, 0);
+            replica.accept(LogRecord.head(LogRecord.Kind.START, replica.id(), kept, start, 0, LogRecord.Origin.NOBODY));
+        } else {
+            append(replica, 1);
+        }
+    }
+
+    /** As the disk has them. */
+    private static List<LogMark> unsealed(Replica replica) {
+        return LongStream.rangeClosed(replica.durableNumber() + 1, replica.lastNumber())
+                .mapToObj(replica::read)
+                .map(record -> new LogMark(record.number(), record.position()))
+                .toList();
     }
 
     private void sync(Wal wal) throws InterruptedException {
@@ -77,10 +146,14 @@ class TrimmerTest {
     }
 
     private static void append(Replica replica) {
+        append(replica, ROWS);
+    }
+
+    private static void append(Replica replica, int rows) {
         replica.append(
                 LogRecord.Kind.ROWS,
-                replica.last().position() + ROWS,
+                replica.last().position() + rows,
                 LogRecord.Origin.NOBODY,
-                Batches.counting(replica.lastNumber(), ROWS).bytes());
+                Batches.counting(replica.lastNumber(), rows).bytes());
     }
 }

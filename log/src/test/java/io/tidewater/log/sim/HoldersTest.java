@@ -41,11 +41,21 @@ class HoldersTest {
     }
 
     @Test
-    void whatIsTooOldToTellIsUnknown() {
+    void whatNeitherTheStateNorARecordTellsIsUnknown() {
         Scene scene = new Scene(1);
         for (int batch = 0; batch < 40; batch++) {
             write(scene, scene.world.promises.newWrite(0, ID, batch, 1), batch + 1, 0);
         }
+
+        assertThat(status(scene, 3, 3).value().written()).as("by its record").isFalse();
+        assertThat(status(scene, 3, 4).value().written()).as("by its record").isTrue();
+
+        scene.until(() -> scene.lake.durable(TABLE).getFirst().to().recordNumber() > 40);
+        scene.world.nodes.forEach(SimNode::kill);
+        scene.scheduler.runFor(1_000);
+        scene.controller.restore(5_000);
+        scene.world.nodes.forEach(SimNode::start);
+        scene.settle();
 
         assertThat(status(scene, 3, 1).problem().outcome()).isEqualTo(Outcome.UNKNOWN);
         assertThat(status(scene, 3, 40).value().written()).isTrue();

@@ -26,6 +26,7 @@ public final class SimNetwork {
 
     private final Scheduler scheduler;
     private final Set<List<SimNode>> cuts = new HashSet<>();
+    private final Set<List<SimNode>> deadStreams = new HashSet<>();
     private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
     private long sentMessages;
     private long sentBytes;
@@ -36,6 +37,15 @@ public final class SimNetwork {
 
     public void cut(SimNode from, SimNode to) {
         cuts.add(List.of(from, to));
+    }
+
+    /** Loses all but pings, until the sender dials again. */
+    void killStream(SimNode from, SimNode to) {
+        deadStreams.add(List.of(from, to));
+    }
+
+    void redial(SimNode from, SimNode to) {
+        deadStreams.remove(List.of(from, to));
     }
 
     public void heal() {
@@ -60,7 +70,8 @@ public final class SimNetwork {
         CODEC.encode(envelope, frame);
         sentMessages++;
         sentBytes += frame.readableBytes();
-        if (cuts.contains(line) || scheduler.chance(faultRate)) {
+        boolean isPing = envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong;
+        if (cuts.contains(line) || (!isPing && deadStreams.contains(line)) || scheduler.chance(faultRate)) {
             return;
         }
         Runnable deliver = () -> {
@@ -71,9 +82,7 @@ public final class SimNetwork {
         if (late || scheduler.chance(faultRate)) {
             scheduler.after(scheduler.between(1, scheduler.oneOf(List.of(10, 200, 3_000))), deliver);
         }
-        if (!late
-                && pingsApart
-                && (envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong)) {
+        if (!late && pingsApart && isPing) {
             scheduler.after(1, deliver);
         } else if (!late) {
             if (frame.readableBytes() >= bytesPerMilli) {

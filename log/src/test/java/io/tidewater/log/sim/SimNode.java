@@ -178,6 +178,7 @@ public final class SimNode {
         @Override
         public void reconnect(String nodeId) {
             reconnects++;
+            world.network.redial(SimNode.this, world.node(nodeId));
         }
 
         @Override

@@ -69,6 +69,18 @@ class SlowHandoverTest {
                 .isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anIdleStreamThatHasDiedInSilenceIsDialledAgain(int sender) {
+        scene.scheduler.runFor(20_000);
+        scene.world.network.killStream(scene.node(sender), scene.node(1 - sender));
+        scene.controller.elect(0, "n1");
+
+        scene.scheduler.runFor(13_000);
+
+        assertThat(scene.isServed(0)).isTrue();
+    }
+
     private void slowDown(Write write, int sendingMillis) {
         scene.world.network.pingsApart = true;
         scene.world.network.bytesPerMilli = Math.max(1, write.batch.sizeBytes() / sendingMillis);

@@ -86,11 +86,11 @@ final class FanoutProtocol {
     private FanoutProtocol() {}
 
     static Method<List<Call>, Reply> bundle(Method.Lane lane) {
-        return new Method<>(790, "a question", lane, BUNDLE, REPLY);
+        return new Method<>(790, "a question", lane, BUNDLE, REPLY).withDetours();
     }
 
     static Method<Long, Reply> more(Method.Lane lane) {
-        return new Method<>(791, "a question", lane, Codecs.LONG, REPLY);
+        return new Method<>(791, "a question", lane, Codecs.LONG, REPLY).withDetours();
     }
 
     private static Question readQuestion(ByteBuf in) {

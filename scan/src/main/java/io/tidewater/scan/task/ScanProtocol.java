@@ -117,7 +117,7 @@ public final class ScanProtocol {
             new GroupMethod<>(400, "scan.start", Codec.of(Order.class), SHARE, STARTED);
 
     public static final Method<RunId, Page> NEXT =
-            new Method<>(401, "scan.next", Method.Lane.BULK, Codec.of(RunId.class), PAGE);
+            new Method<>(401, "scan.next", Method.Lane.BULK, Codec.of(RunId.class), PAGE).withDetours();
 
     /** The part is a task's ID. */
     public static final GroupMethod<Empty, Long, Empty> CANCEL =

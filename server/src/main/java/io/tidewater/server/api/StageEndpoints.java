@@ -70,11 +70,11 @@ public final class StageEndpoints {
 
     private void watermarks(Exchange exchange, List<String> names) throws IOException {
         Deadline deadline = Arguments.ofQuery(exchange).deadline();
-        Watermarks watermarks = services.stages()
+        TableProgress progress = services.stages()
                 .progress(tableId(exchange, names, deadline), deadline)
-                .join()
-                .shownTo(exchange.access())
-                .toWatermarks();
+                .join();
+        Watermarks watermarks =
+                services.stages().forClient(progress, exchange.access()).join();
         Exchange.Answer answer = exchange.stream("application/json");
         WatermarkJson.write(answer, watermarks, null);
         answer.end();
@@ -100,7 +100,8 @@ public final class StageEndpoints {
                 TableProgress progress = services.stages()
                         .progress(tableId, Deadline.afterMillis(HEARTBEAT_MILLIS))
                         .join();
-                Watermarks now = progress.shownTo(exchange.access()).toWatermarks();
+                Watermarks now =
+                        services.stages().forClient(progress, exchange.access()).join();
                 WatermarkJson.sendEvent(answer, now, sent);
                 sent = now;
                 if (isAbandonedWithin(exchange, Math.min(intervalMillis, end.remainingMillis()))) {

@@ -8,9 +8,12 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -22,6 +25,9 @@ import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
@@ -45,7 +51,17 @@ public final class NativeEndpoints {
                 ClientProtocol.STATUS,
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
-                        .thenCompose(table -> services.writes().status(table.definition(), request, caller.access())));
+                        .thenCompose(table -> status(table.definition(), request, caller.access())));
+        serve(
+                ClientProtocol.RECALL,
+                (request, caller) -> services.tables()
+                        .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
+                        .thenCompose(table -> services.writes()
+                                .recall(table.definition(), request, caller.access())
+                                .thenApply(original -> new WrittenBatch(
+                                        original.rows(),
+                                        original.checksum(),
+                                        table.definition().schemas()))));
         serveLong(ClientProtocol.QUERY, this::query);
         serveLong(ClientProtocol.SMILE_QUERY, this::query);
         serve(
@@ -68,8 +84,7 @@ public final class NativeEndpoints {
                 Stages.requireAnyRight(caller.access(), table.definition());
                 return services.stages()
                         .progress(table.definition().id(), deadline)
-                        .thenApplyAsync(
-                                progress -> progress.shownTo(caller.access()).toWatermarks());
+                        .thenComposeAsync(progress -> services.stages().forClient(progress, caller.access()));
             });
         });
         serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
@@ -91,6 +106,26 @@ public final class NativeEndpoints {
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         }
+    }
+
+    /**
+     * No Java producer writes under generation 0, or tells its own. So whoever names 0 without being a holder means only to
+     * fence no producer, and asks about whichever batch has the sequence.
+     */
+    private CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
+        CompletableFuture<WriteStatus> asked = services.writes().status(table, request, access);
+        if (!Objects.equals(request.generation(), 0) || request.holder() != 0) {
+            return asked;
+        }
+        return asked.handle((status, failure) -> {
+                    boolean isTaken = failure == null
+                            ? !status.written() && request.sequence() < status.nextSequence()
+                            : TidewaterException.from(failure).code() == ErrorCode.FENCED;
+                    StatusRequest ofAny = new StatusRequest(
+                            request.tableId(), request.producer(), request.sequence(), null, request.timeoutMillis());
+                    return isTaken ? services.writes().status(table, ofAny, access) : asked;
+                })
+                .thenCompose(answer -> answer);
     }
 
     private CompletableFuture<QueryPage> query(

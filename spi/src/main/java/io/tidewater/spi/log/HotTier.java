@@ -1,6 +1,10 @@
 package io.tidewater.spi.log;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Token;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,11 @@ public interface HotTier {
      * the last such call, and null ends it.
      */
     default void keepAfter(long tableId, long @Nullable [] positions) {}
+
+    /** For each start record its {@linkplain Token#lastRows last row}, or {@link Token#UNKNOWN} if no log here has it. */
+    default CompletableFuture<List<Long>> lastRowsBefore(List<Token.Mark> starts) {
+        return CompletableFuture.completedFuture(Collections.nCopies(starts.size(), Token.UNKNOWN));
+    }
 
     /** By partition, the replicated position of those that this node leads, and -1 elsewhere. It needs no lease, so it is not for clients. */
     long[] ledPositions(long tableId);

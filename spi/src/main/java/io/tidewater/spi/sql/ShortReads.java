@@ -1,9 +1,11 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The quick way to answer a frequent lookup, which an interface tries before {@link SqlService#execute}. */
 public interface ShortReads {
@@ -12,6 +14,21 @@ public interface ShortReads {
      * blocks, and what follows must be short. The caller has checked {@link Access#requireValid}.
      */
     CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access);
+
+    /** The same answers with a change to their cuts. */
+    default ShortReads mapCuts(Function<Token, CompletableFuture<Token>> change) {
+        return (request, access) -> answer(request, access).thenCompose(answer -> {
+            QueryPage page = answer.orElse(null);
+            QueryPage.Head head = page == null ? null : page.head();
+            return page == null || head == null
+                    ? CompletableFuture.completedFuture(answer)
+                    : change.apply(head.cut())
+                            .thenApply(cut -> Optional.of(new QueryPage(
+                                    new QueryPage.Head(head.columns(), cut, head.behind(), head.write()),
+                                    page.batches(),
+                                    page.cursor())));
+        });
+    }
 
     /** Tries another way for what this one declines, in the time that is left. */
     default ShortReads orElse(ShortReads other) {

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a query's tokens into the cut that it reads. */
 public interface Cuts {
-    /** A cut in which every position is replicated, with the partitions that were read at an older position. */
-    record Chosen(Cut cut, List<Laggard> behind) {}
+    /**
+     * A cut in which every position is replicated, with the partitions that were read at an older position.
+     *
+     * @param lostStarts whether the tokens held only {@linkplain Token#withoutStarts without their start records}
+     */
+    record Chosen(Cut cut, List<Laggard> behind, boolean lostStarts) {
+        public Chosen(Cut cut, List<Laggard> behind) {
+            this(cut, behind, false);
+        }
+    }
 
     /**
      * With {@code at} tokens, exactly their cut; otherwise all that was replicated before this call, and at least the
@@ -22,6 +30,11 @@ public interface Cuts {
      */
     CompletableFuture<Chosen> choose(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
+
+    /** The token as a client gets it, with its {@linkplain Token#lastRows last rows}. It does not fail, and seldom waits. */
+    default CompletableFuture<Token> forClient(Token token) {
+        return CompletableFuture.completedFuture(token);
+    }
 
     /** A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends. */
     CompletableFuture<Cut> watermarkBeyond(

@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.spi.stage.Cuts;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cuts from which a statement reads on. A table that has none is read whole. */
 final class Since {
-    private final Map<Long, Cut> cuts = new HashMap<>();
+    private final Map<Long, Token> starts = new HashMap<>();
 
     /**
      * Whatever could silently read more or fewer rows than were meant is refused. A statement without tables cannot, and drivers
@@ -29,7 +30,7 @@ final class Since {
             if (!tableIds.isEmpty() && !tableIds.contains(cut.tableId())) {
                 throw invalid("A 'since' token is of a table that the statement does not read");
             }
-            if (cuts.put(cut.tableId(), cut) != null) {
+            if (starts.put(cut.tableId(), token) != null) {
                 throw invalid("Two 'since' tokens are of the same table");
             }
         }
@@ -37,20 +38,30 @@ final class Since {
 
     /** A cut that is not below the start. One that does not fit the table is refused when it is read. */
     Cut atLeastStart(Cut cut) {
-        Cut start = cuts.get(cut.tableId());
+        Cut start = cutOf(cut.tableId());
         return start == null || start.partitionCount() != cut.partitionCount() ? cut : cut.join(start);
     }
 
     long @Nullable [] positions(long tableId) {
-        Cut cut = cuts.get(tableId);
+        Cut cut = cutOf(tableId);
         return cut == null ? null : cut.positions();
     }
 
     /** Null if all of the table is read. */
     @Nullable
-    PositionRanges upTo(Cut end) {
-        long[] start = positions(end.tableId());
-        return start == null ? null : PositionRanges.between(start, end.positions());
+    PositionRanges upTo(Cuts.Chosen end) {
+        Token given = starts.get(end.cut().tableId());
+        if (given == null) {
+            return null;
+        }
+        Token start = end.lostStarts() ? given.withoutStarts(given.lastRows()) : given;
+        return PositionRanges.between(
+                start.cuts().getFirst().positions(), end.cut().positions());
+    }
+
+    private @Nullable Cut cutOf(long tableId) {
+        Token token = starts.get(tableId);
+        return token == null ? null : token.cuts().getFirst();
     }
 
     private static TidewaterException invalid(String message) {

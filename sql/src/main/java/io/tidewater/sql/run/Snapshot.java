@@ -111,11 +111,14 @@ final class Snapshot {
     /** The rows to read, or null for all up to the cut. */
     @Nullable
     PositionRanges only(long tableId) {
-        return since.upTo(cut(tableId));
+        return since.upTo(Objects.requireNonNull(chosen.get(tableId)));
     }
 
     Token token() {
-        return Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
+        Token bare = Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
+        return bare.cuts().isEmpty()
+                ? bare
+                : Deadline.awaitWithoutLimit(readers.cuts().get().forClient(bare));
     }
 
     List<Laggard> behind() {
