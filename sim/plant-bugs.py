@@ -77,7 +77,7 @@ LEASE_BUGS = {
     "wait-allows-no-drift": ("Leases", ">= DefinitionsLease.WAIT_OUT_MILLIS", ">= DefinitionsLease.MILLIS - 100"),
     "new-leader-does-not-wait": ("Leases", "if (state.ledger().unsettledVersion() != 0)", "if (false)"),
     "revocation-does-not-wait": ("Leases", "!draft.credentials().equals(draft.base().credentials()) ||", ""),
-    "name-passes-too-early": ("Requests", "&& Leases.isUnsettled(draft)", "&& false"),
+    "name-passes-too-early": ("Leases", "&& Leases.isUnsettled(draft)", "&& false"),
     "lease-without-quorum": (
         "Contact",
         "return grant;",

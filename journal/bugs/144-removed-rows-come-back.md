@@ -15,7 +15,7 @@ and enforced only when every node that can serve knows that it is due. Such a no
 - Keeping the floors in the definition would spare the catalog, but one floor of 100,000 partitions is over a definition's 1 MiB.
 - With the catalog's commit as the deciding moment, reads would have to ask the store while a floor is due, and an outage that began then would stop them to its end.
 
-**Cost.** Each floor takes two edits of the definition and four commits instead of one. Retention needs the controller's quorum, and lags by up to 22 s while a node is down.
+**Cost.** Each floor takes two edits of the definition and four commits instead of one. Retention needs the controller's quorum, and lags by 11 s while a node is down.
 While a floor is due (a moment, or 11 s with a node down), the table's reads take the general path and a trip to the controller, and fail if it has no quorum.
 At first its watermarks then had no tokens, which broke another promise, as the tester's recorded history showed at once. They now have the floors last known, and every read at one, `follow` too, checks those.
 A node that holds its lease through the store alone loses it at a floor, as at any other change of a definition. The root and the definition each have new fields, which older ones lack.

@@ -108,8 +108,8 @@ public final class Controller {
         movedAtMillis = nowMillis;
         roster = new Roster(state, timing, effects, nowMillis);
         admissions = new Admissions(voters);
-        requests = new Requests(voters, roster);
         leases = new Leases(state, roster, nowMillis);
+        requests = new Requests(voters, roster, leases);
         waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
     }
 

@@ -1,12 +1,21 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.spi.cluster.DefinitionsLease;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The leader's side of the definitions lease. Every change that commits proves the quorum, and so renews the leases of all
@@ -14,6 +23,9 @@ import java.util.List;
  * node can serve the earlier one: until every member has it, or their leases have run out. The store grants leases too, so
  * a member that has been silent for hours is waited for like any other. So is a run that another has displaced, until the
  * store has stopped renewing its lease and that has run out.
+ *
+ * <p>The steps of a retention floor change no meaning, so no statement waits for them. Only the floor itself waits, in the same
+ * way, until every node that can serve knows that it is due.
  */
 final class Leases {
     /** Meanings changed in the versions {@code from} to {@code through}, which had committed by {@code atMillis}. */
@@ -23,6 +35,11 @@ final class Leases {
 
     /** Oldest first. It holds the edits of one lease's time, each of which took a write to the store. */
     private final Deque<Unsettled> unsettled = new ArrayDeque<>();
+
+    /** By table, the floors that are due, and those of them that a node which holds a lease may not know of. */
+    private final Set<Long> dueFloors = new HashSet<>();
+
+    private final Map<Long, Unsettled> unheardFloors = new HashMap<>();
 
     private long provedAtMillis = Contact.NEVER;
     private long proposedFrom;
@@ -38,10 +55,29 @@ final class Leases {
         if (state.ledger().unsettledVersion() != 0) {
             unsettled.add(new Unsettled(state.ledger().unsettledVersion(), state.version(), nowMillis));
         }
+        noteFloors(state, nowMillis);
+    }
+
+    /** Whether an edit must wait until an earlier change has reached every node that can serve. */
+    boolean holdsBack(Command.Edit edit, Draft draft) {
+        if (edit instanceof Command.AlterTable(TableDefinition next)) {
+            TableDefinition now =
+                    Objects.requireNonNull(draft.tables().get(next.id())).definition();
+            if (isFloorStep(now, next)) {
+                return next.floorCount() != now.floorCount() && !isKnownDue(now.id());
+            }
+        }
+        // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
+        // once.
+        return (edit instanceof Command.CreateTable || edit instanceof Command.AlterTable) && Leases.isUnsettled(draft);
+    }
+
+    private boolean isKnownDue(long tableId) {
+        return dueFloors.contains(tableId) && !unheardFloors.containsKey(tableId);
     }
 
     /** Whether some node may still be serving a meaning that the draft no longer has. */
-    static boolean isUnsettled(Draft draft) {
+    private static boolean isUnsettled(Draft draft) {
         return draft.ledger().unsettledVersion() != 0 || changesMeaning(draft);
     }
 
@@ -53,12 +89,14 @@ final class Leases {
 
     /** Forgets the changes that have settled, and returns whether there were any. */
     boolean settle(long nowMillis) {
-        if (unsettled.isEmpty()) {
+        if (unsettled.isEmpty() && unheardFloors.isEmpty()) {
             return false;
         }
         long confirmed = displaced.mayServe() ? 0 : roster.versionConfirmedByAll();
-        return unsettled.removeIf(change ->
-                change.through() <= confirmed || nowMillis - change.atMillis() >= DefinitionsLease.WAIT_OUT_MILLIS);
+        Predicate<Unsettled> hasSettled = change ->
+                change.through() <= confirmed || nowMillis - change.atMillis() >= DefinitionsLease.WAIT_OUT_MILLIS;
+        boolean anyFloor = unheardFloors.values().removeIf(hasSettled);
+        return unsettled.removeIf(hasSettled) || anyFloor;
     }
 
     /** Notes in a draft that is otherwise complete what is unsettled. */
@@ -94,6 +132,27 @@ final class Leases {
             unsettled.add(new Unsettled(proposedFrom, state.version(), nowMillis));
             proposedFrom = 0;
         }
+        noteFloors(state, nowMillis);
+    }
+
+    private void noteFloors(ControlState state, long nowMillis) {
+        Set<Long> due = state.tables().values().stream()
+                .map(table -> table.definition())
+                .filter(TableDefinition::floorIsDue)
+                .map(TableDefinition::id)
+                .collect(Collectors.toSet());
+        dueFloors.retainAll(due);
+        unheardFloors.keySet().retainAll(due);
+        for (long tableId : due) {
+            if (dueFloors.add(tableId)) {
+                unheardFloors.put(tableId, new Unsettled(state.version(), state.version(), nowMillis));
+            }
+        }
+    }
+
+    private static boolean isFloorStep(TableDefinition before, TableDefinition after) {
+        return (after.floorCount() != before.floorCount() || after.floorIsDue() != before.floorIsDue())
+                && after.equals(before.withFloors(after.floorCount(), after.floorIsDue()));
     }
 
     /** A new table alone changes none: a node asks the controller before it calls a name unknown. */
@@ -101,7 +160,9 @@ final class Leases {
         return !draft.credentials().equals(draft.base().credentials())
                 || draft.base().tables().values().stream().anyMatch(before -> {
                     Draft.Table after = draft.tables().get(before.definition().id());
-                    return after == null || !after.definition().equals(before.definition());
+                    return after == null
+                            || !(after.definition().equals(before.definition())
+                                    || isFloorStep(before.definition(), after.definition()));
                 });
     }
 }

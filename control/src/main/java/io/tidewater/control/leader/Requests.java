@@ -54,6 +54,7 @@ final class Requests {
 
     private final List<String> voters;
     private final Roster roster;
+    private final Leases leases;
     private final List<Held> held = new ArrayList<>();
 
     /** By request ID, oldest first. A repeat keeps its turn, or newcomers could pass it for ever. */
@@ -63,9 +64,10 @@ final class Requests {
     private @Nullable Stored stored;
     private long storeUpAtMillis;
 
-    Requests(List<String> voters, Roster roster) {
+    Requests(List<String> voters, Roster roster, Leases leases) {
         this.voters = voters;
         this.roster = roster;
+        this.leases = leases;
     }
 
     CompletableFuture<Answer> add(ControlProtocol.Request request, long nowMillis) {
@@ -203,9 +205,7 @@ final class Requests {
             return Answer.refused(refusal)
                     .withVerdict(Edits.overtaken(edit, draft) != null ? Answer.Verdict.OVERTAKEN : Answer.Verdict.NONE);
         }
-        // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
-        // once.
-        if ((edit instanceof Command.CreateTable || edit instanceof Command.AlterTable) && Leases.isUnsettled(draft)) {
+        if (leases.holdsBack(edit, draft)) {
             return Answer.waiting("every node to confirm an earlier change, or its lease to run out");
         }
         if (!(edit instanceof Command.DropTable || edit instanceof Command.SetCredential) && !roster.hasReports()) {

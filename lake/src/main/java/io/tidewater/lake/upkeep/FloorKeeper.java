@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.Root;
-import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.task.Task;
 
@@ -27,8 +26,7 @@ final class FloorKeeper implements AutoCloseable {
 
     private long step() {
         KnownVersion known = duty.catalog().newest(duty.tableId());
-        ClusterState state = duty.cluster().state();
-        TablePlacement placement = state.tables().get(duty.tableId());
+        TablePlacement placement = duty.cluster().state().tables().get(duty.tableId());
         if (known == null || placement == null) {
             return Task.SLEEP;
         }
@@ -42,12 +40,8 @@ final class FloorKeeper implements AutoCloseable {
             case WAIT -> {}
             case ADOPT ->
                 duty.committer().commit(new Change.AdoptFloor(root.table().floorCount()));
-            case ANNOUNCE, ENFORCE, WITHDRAW -> {
-                if (step == FloorStep.ENFORCE) {
-                    deadline.await(duty.cluster().whenSettled(state.version(), deadline));
-                }
+            case ANNOUNCE, ENFORCE, WITHDRAW ->
                 deadline.await(duty.cluster().alterTable(step.appliedTo(placement.definition()), deadline));
-            }
         }
         return POLL_MILLIS;
     }

@@ -18,7 +18,7 @@ enum FloorStep {
     /** The catalog and the controller are at different revisions of the definition. */
     WAIT,
     ANNOUNCE,
-    /** Only once the announcement has settled. */
+    /** The controller holds it back until the announcement has settled. */
     ENFORCE,
     /** A change of retention has taken the proposal away. */
     WITHDRAW,
