@@ -52,6 +52,13 @@ public final class Concatenation implements BatchStream {
     }
 
     @Override
+    public void letGo() {
+        if (current < streams.size()) {
+            streams.get(current).letGo();
+        }
+    }
+
+    @Override
     public void close() {
         streams.forEach(BatchStream::close);
     }

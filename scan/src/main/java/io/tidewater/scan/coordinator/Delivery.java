@@ -1,102 +1,250 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.MemoryPool;
-import java.util.concurrent.CompletableFuture;
+import io.tidewater.spi.node.SpareMemory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap for one scan's rows on their way to its reader. A scan of more than a few rows waits for it, while they wait in the
- * spill folder. Any thread may call.
+ * One scan's rows on their way to its reader. They wait in spare heap or in the spill folder, and the reader fetches them from
+ * there itself. So tasks end whether or not it reads, and one that stops holds nothing that others wait for, except for a large
+ * row in its hands. Any thread may call, but only one may read at a time.
  */
-final class Delivery implements AutoCloseable {
-    static final long QUEUE_BYTES = 1 << 20;
-    private static final long FREE_BYTES = 256 << 10;
+final class Delivery {
+    /** How much of a task, or of a round, may wait on the heap. */
+    static final long MAX_HEAP_BYTES = 16 << 20;
 
-    /** One batch is in hand, one has overfilled the queue, and one is with the reader. */
-    private static final int BATCHES = 3;
+    /** Tasks are sized to give far less, so only one over a long backlog of hot rows comes near this. */
+    static final long MAX_AHEAD_BYTES = 1 << 30;
 
-    private final MemoryPool pool;
+    /** Each scan has this much heap of its own, so that a small result never goes to disk. */
+    private static final long OWN_BYTES = 256 << 10;
+
+    /** The reader has this much left when the next task starts. */
+    private static final long LEAD_BYTES = 1 << 20;
+
+    private static final long LARGE_ROW_BYTES = 2L * Parcel.SLICE_BYTES;
+    private static final long MAX_WAIT_MILLIS = 30_000;
+
+    /**
+     * Where the rows of all a node's scans wait.
+     *
+     * @param largeRows admits rows too large to be sliced into their readers' hands
+     * @param inHand counts those in the node's pool
+     */
+    record Room(SpareMemory heap, Supplier<Engine.Spool> spools, MemoryPool largeRows, SpareMemory inHand) {
+        static Room of(MemoryPool node, Supplier<Engine.Spool> spools) {
+            // Requests may take two thirds of a pool, which makes as much as there is spare heap.
+            return new Room(node.newSpare(), spools, new MemoryPool(node.stepBytes() * 3 / 4), node.newSpare());
+        }
+    }
+
+    private final Room room;
     private final Deadline deadline;
-    private final AtomicLong deliveredBytes = new AtomicLong();
-    private final AtomicReference<MemoryPool.@Nullable Reservation> room = new AtomicReference<>();
+    private final AtomicLong ownBytes = new AtomicLong(OWN_BYTES);
+    private volatile @Nullable TidewaterException failure;
 
-    /** A join starts scans ahead of the one that it reads, and they must not take the room that this one waits for. */
-    private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
+    // Guarded by this. The first parcel stays until the reader is done with its last batch.
+    private final Deque<Parcel> parcels = new ArrayDeque<>();
+    private long addedBytes;
+    private long readBytes;
+    /** What tasks that are as far ahead as they may be can add, for what has been read. */
+    private long creditBytes;
 
-    private volatile boolean closed;
+    private @Nullable Runnable endOfLargeRow;
+    private boolean ended;
 
-    // Guarded by this.
-    private long heldBytes;
-
-    Delivery(MemoryPool pool, Deadline deadline) {
-        this.pool = pool;
+    Delivery(Room room, Deadline deadline) {
+        this.room = room;
         this.deadline = deadline;
     }
 
-    /** The reader has asked for rows. */
-    void open() {
-        wanted.complete(true);
-    }
-
-    /** Blocks until this batch may go to the reader. */
-    void admit(long batchBytes) {
-        if (deliveredBytes.addAndGet(batchBytes) > FREE_BYTES) {
-            awaitRoom(batchBytes);
-        }
-    }
-
-    /** Blocks until there is room for batches of this size, or fails with OVERLOADED. It holds none while it waits. */
-    synchronized void awaitRoom(long batchBytes) {
-        long bytes = bytesFor(batchBytes);
-        if (bytes <= heldBytes || !deadline.await(wanted)) {
-            return;
-        }
-        MemoryPool.Reservation held = room.get();
-        if (held == null || !held.tryResize(bytes)) {
-            giveBack();
-            room.set(pool.forRequest(bytes, deadline.atMostMillis(deadline.remainingMillis() * 3L / 4)));
-        }
-        heldBytes = bytes;
-        if (closed) {
-            giveBack();
-            if (held != null) {
-                held.close();
-            }
-        }
-    }
-
     /**
-     * Keeps room for the queue alone, until the next batch. A reader that has stopped, such as an open cursor or a query that has
-     * seen enough of this scan, may not go on before others have had their turn. Room for unusually large batches is kept whole.
+     * Finds a place for a page. It waits for the reader only if there is none, or if the task is too far ahead.
+     *
+     * @param taskBytes what the task has given before
      */
-    synchronized void rest() {
-        MemoryPool.Reservation held = room.get();
-        if (held != null && heldBytes == bytesFor(0) && held.tryResize(QUEUE_BYTES)) {
-            heldBytes = QUEUE_BYTES;
-            if (closed) {
-                held.close();
+    Parcel pack(List<ColumnBatch> page, long taskBytes) {
+        long bytes = Parcel.sizeOf(page);
+        boolean isInStep = taskBytes > MAX_AHEAD_BYTES;
+        if (isInStep) {
+            awaitCredit(bytes);
+        }
+        while (true) {
+            long readBefore;
+            long unreadBytes;
+            synchronized (this) {
+                readBefore = readBytes;
+                unreadBytes = addedBytes - readBytes;
+            }
+            if (ownBytes.getAndUpdate(free -> free >= bytes ? free - bytes : free) >= bytes) {
+                return Parcel.onHeap(page, ownBytes::addAndGet);
+            }
+            if ((isInStep ? unreadBytes : taskBytes) + bytes <= MAX_HEAP_BYTES
+                    && room.heap().tryTake(bytes)) {
+                return Parcel.onHeap(page, room.heap()::giveBack);
+            }
+            Parcel spilled = Parcel.onDisk(page, room.spools().get());
+            if (spilled != null) {
+                return spilled;
+            }
+            if (unreadBytes == 0) {
+                return Parcel.onHeap(page, null);
+            }
+            await(() -> readBytes > readBefore);
+        }
+    }
+
+    /** Never waits. It owns the parcel unless it throws. */
+    synchronized void put(Parcel parcel) {
+        check();
+        parcels.add(parcel);
+        addedBytes += parcel.sizeBytes();
+        notifyAll();
+    }
+
+    /** Blocks until the reader has nearly had all that has been put so far, or the scan has failed. */
+    synchronized void awaitReader() {
+        long wantedBytes = addedBytes - LEAD_BYTES;
+        while (failure == null && readBytes < wantedBytes) {
+            pause();
+        }
+    }
+
+    /** Null at the end. A failure is thrown at once, ahead of the rows that wait. */
+    @Nullable
+    ColumnBatch take() {
+        letGo();
+        Parcel parcel;
+        synchronized (this) {
+            await(() -> !parcels.isEmpty() || ended);
+            parcel = parcels.peek();
+        }
+        if (parcel == null) {
+            return null;
+        }
+        long bytes = parcel.uncountedBytesOfNext();
+        if (bytes > LARGE_ROW_BYTES) {
+            admit(bytes);
+        }
+        try {
+            return parcel.next();
+        } finally {
+            check();
+        }
+    }
+
+    /** The reader no longer has the batch that it took last. */
+    void letGo() {
+        Parcel first;
+        synchronized (this) {
+            giveBackLargeRow();
+            first = parcels.peek();
+        }
+        if (first != null && !first.hasNext()) {
+            first.close();
+            synchronized (this) {
+                parcels.poll();
+                readBytes += first.sizeBytes();
+                creditBytes = Math.min(creditBytes + first.sizeBytes(), MAX_HEAP_BYTES);
+                notifyAll();
             }
         }
     }
 
-    private static long bytesFor(long batchBytes) {
-        return QUEUE_BYTES * (1 + BATCHES * (batchBytes / QUEUE_BYTES + 1));
+    synchronized void end() {
+        ended = true;
+        notifyAll();
     }
 
-    @Override
-    public void close() {
-        closed = true;
-        wanted.complete(false);
-        giveBack();
-    }
-
-    private void giveBack() {
-        MemoryPool.Reservation held = room.getAndSet(null);
-        if (held != null) {
-            held.close();
+    /** The first failure stands. */
+    void fail(TidewaterException cause) {
+        List<Parcel> unread;
+        synchronized (this) {
+            stop(cause);
+            giveBackLargeRow();
+            unread = new ArrayList<>(parcels);
+            parcels.clear();
         }
+        unread.forEach(Parcel::close);
+    }
+
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    /** Throws the scan's failure, if it has one. */
+    void check() {
+        TidewaterException cause = failure;
+        if (cause != null) {
+            throw cause;
+        }
+    }
+
+    /** Waits for its turn holding nothing that is waited for, or fails with OVERLOADED. */
+    private void admit(long bytes) {
+        Deadline patience = deadline.atMostMillis(Math.min(MAX_WAIT_MILLIS, deadline.remainingMillis() * 3L / 4));
+        MemoryPool.Reservation turn = room.largeRows().forRequest(bytes, patience, this::check);
+        room.inHand().take(bytes);
+        synchronized (this) {
+            endOfLargeRow = () -> {
+                turn.close();
+                room.inHand().giveBack(bytes);
+            };
+            if (failure != null) {
+                giveBackLargeRow();
+            }
+        }
+    }
+
+    private void giveBackLargeRow() {
+        if (endOfLargeRow != null) {
+            endOfLargeRow.run();
+            endOfLargeRow = null;
+        }
+    }
+
+    private synchronized void awaitCredit(long bytes) {
+        await(() -> creditBytes > 0 || readBytes == addedBytes);
+        creditBytes -= bytes;
+    }
+
+    private synchronized void await(BooleanSupplier condition) {
+        while (failure == null && !condition.getAsBoolean()) {
+            pause();
+        }
+        check();
+    }
+
+    private void pause() {
+        try {
+            if (deadline.hasPassed()) {
+                stop(QueryErrors.timedOut());
+            } else {
+                TimeUnit.MILLISECONDS.timedWait(this, deadline.remainingMillis());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            stop(QueryErrors.cancelled());
+        }
+    }
+
+    private void stop(TidewaterException cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        notifyAll();
     }
 }

@@ -1,7 +1,6 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.task.ScanProtocol.End;
 import io.tidewater.scan.task.ScanProtocol.Task;
@@ -30,7 +29,7 @@ final class HedgedTask {
     private final ScanResult result;
     private final Task task;
     private final RemoteTask original;
-    private final Consumer<ColumnBatch> out;
+    private final Consumer<Parcel> out;
 
     // Guarded by this.
     private @Nullable RemoteTask hedge;
@@ -40,7 +39,7 @@ final class HedgedTask {
     private volatile boolean delivered;
     private final LongAdder deliveredBytes = new LongAdder();
 
-    HedgedTask(Scan.Tools tools, ScanResult result, String node, Task task, Consumer<ColumnBatch> out) {
+    HedgedTask(Scan.Tools tools, ScanResult result, String node, Task task, Consumer<Parcel> out) {
         this.tools = tools;
         this.result = result;
         this.task = task;
@@ -92,10 +91,10 @@ final class HedgedTask {
                 : tools.timer()
                         .scheduleWithFixedDelay(
                                 () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
-        try (Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnOriginal)) {
+        try (Holdback rows = new Holdback(Delivery.MAX_AHEAD_BYTES, this::passOnOriginal)) {
             End end = read(original, rows);
             requireOriginalWins();
-            result.release(rows);
+            rows.release();
             return end;
         } catch (RuntimeException | Error e) {
             Finished win = decide();
@@ -104,7 +103,7 @@ final class HedgedTask {
             }
             try (Holdback rows = win.rows()) {
                 delivered = true;
-                result.release(rows);
+                rows.release();
                 return win.end();
             }
         } finally {
@@ -112,22 +111,22 @@ final class HedgedTask {
         }
     }
 
-    private void passOnOriginal(ColumnBatch batch) {
+    private void passOnOriginal(Parcel rows) {
         requireOriginalWins();
         delivered = true;
-        deliver(batch);
+        deliver(rows);
     }
 
-    private void passOnHedge(ColumnBatch batch) {
+    private void passOnHedge(Parcel rows) {
         if (!hasHedgeWon()) {
             throw QueryErrors.cancelled();
         }
-        deliver(batch);
+        deliver(rows);
     }
 
-    private void deliver(ColumnBatch batch) {
-        deliveredBytes.add(batch.sizeBytes());
-        out.accept(batch);
+    private void deliver(Parcel rows) {
+        deliveredBytes.add(rows.sizeBytes());
+        out.accept(rows);
     }
 
     private void requireOriginalWins() {
@@ -159,7 +158,7 @@ final class HedgedTask {
     }
 
     private void runHedge(RemoteTask remote) {
-        Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnHedge);
+        Holdback rows = new Holdback(Delivery.MAX_AHEAD_BYTES, this::passOnHedge);
         boolean won = false;
         try {
             result.countReplan();
@@ -189,7 +188,7 @@ final class HedgedTask {
     private End read(RemoteTask remote, Holdback rows) {
         tools.tasks().add(remote);
         try {
-            return result.read(remote, rows::add);
+            return result.read(remote, rows);
         } finally {
             tools.tasks().remove(remote);
         }

@@ -30,7 +30,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -54,7 +53,6 @@ final class Scan {
      * What a node's scans work with.
      *
      * @param tasks those under way
-     * @param holdbackBytes the room that is left for rows that are held back
      * @param hedges a permit for each task that may be run a second time at once
      */
     record Tools(
@@ -64,7 +62,6 @@ final class Scan {
             FileCache cache,
             Set<RemoteTask> tasks,
             ScheduledExecutorService timer,
-            AtomicLong holdbackBytes,
             Semaphore hedges) {}
 
     private final Tools tools;
@@ -93,7 +90,7 @@ final class Scan {
                 ReadPlanner.wanted(request.cut(), request.only()),
                 hotFirst,
                 TimeUnit.NANOSECONDS.toMillis(deadline.nanos()));
-        this.rows = new Holdback(tools.holdbackBytes(), null, result::put);
+        this.rows = new Holdback(Delivery.MAX_HEAP_BYTES, result::put);
     }
 
     void run() {
@@ -103,6 +100,9 @@ final class Scan {
             }
             rows.release();
             result.end();
+            // Rows that are still unread at the deadline are thrown away.
+            result.awaitReader();
+            result.check();
         } catch (RuntimeException | Error e) {
             result.fail(TidewaterException.from(e));
         } finally {
@@ -159,7 +159,7 @@ final class Scan {
     private void tryRound(TableVersion version, int attempt, long startNanos) {
         ReadPlanner.Split split = course.beginRound(version.version(), version.boundary());
         rows.release();
-        rows = new Holdback(tools.holdbackBytes(), null, result::put);
+        rows = new Holdback(Delivery.MAX_HEAP_BYTES, result::put);
         try {
             readRound(version, split, attempt, startNanos);
             course.finishRound();

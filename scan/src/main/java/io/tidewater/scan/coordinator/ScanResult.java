@@ -8,7 +8,6 @@ import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.Wait;
-import io.tidewater.scan.engine.BatchQueue;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -16,26 +15,20 @@ import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol;
-import io.tidewater.spi.node.MemoryPool;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where the pages of a scan's tasks come together for its reader. */
 final class ScanResult implements Scans.Result {
-    private static final long IDLE_READER_MILLIS = 500;
-
     private final Engine engine;
     private final Job job;
     private final Deadline deadline;
-    private final BatchQueue batches;
     private final Delivery delivery;
-    private final Object releasing = new Object();
     private final Set<RemoteTask> tasks = ConcurrentHashMap.newKeySet();
     /** Empty if the scan has ended without running a fragment. */
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
@@ -43,14 +36,12 @@ final class ScanResult implements Scans.Result {
     private final AtomicReference<ScanStatistics> statistics = new AtomicReference<>(ScanStatistics.NONE);
 
     private final CompletableFuture<Void> fetching = new CompletableFuture<>();
-    private volatile boolean failed;
 
-    ScanResult(Engine engine, Job job, MemoryPool deliveries, Deadline deadline) {
+    ScanResult(Engine engine, Job job, Delivery.Room room, Deadline deadline) {
         this.engine = engine;
         this.job = job;
         this.deadline = deadline;
-        this.batches = new BatchQueue(Delivery.QUEUE_BYTES, deadline);
-        this.delivery = new Delivery(deliveries, deadline);
+        this.delivery = new Delivery(room, deadline);
         if (job.sql() == null) {
             columns.complete(Results.columnsOf(job.columns()));
         }
@@ -58,7 +49,6 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public List<ResultColumn> columns() {
-        delivery.open();
         if (deadline.await(columns).isEmpty()) {
             Input none = new Input.Batches(Results.columnsOf(job.columns()), List.of());
             try (BatchStream empty =
@@ -71,17 +61,17 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public @Nullable ColumnBatch next() {
-        delivery.open();
         try {
-            ColumnBatch batch = batches.take();
-            if (batch == null) {
-                delivery.close();
-            }
-            return batch;
+            return delivery.take();
         } catch (TidewaterException e) {
             fail(e);
             throw e;
         }
+    }
+
+    @Override
+    public void letGo() {
+        delivery.letGo();
     }
 
     @Override
@@ -109,7 +99,7 @@ final class ScanResult implements Scans.Result {
     }
 
     /** Reads a task to its end, unless the scan fails or is closed first. */
-    ScanProtocol.End read(RemoteTask task, Consumer<ColumnBatch> rows) {
+    ScanProtocol.End read(RemoteTask task, Holdback rows) {
         tasks.add(task);
         try {
             check();
@@ -120,7 +110,9 @@ final class ScanResult implements Scans.Result {
                 if (page.columns() != null) {
                     columns.complete(page.columns());
                 }
-                page.batches().forEach(rows);
+                if (!page.batches().isEmpty()) {
+                    rows.add(delivery.pack(page.batches(), rows.addedBytes()));
+                }
             });
             count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0, end.longestWait(task.node(), task.elapsedMicros())));
             return end;
@@ -132,24 +124,13 @@ final class ScanResult implements Scans.Result {
         }
     }
 
-    /** Gives rows to the reader. It blocks while the reader is behind. */
-    void put(ColumnBatch batch) {
-        delivery.admit(batch.sizeBytes());
-        if (!batches.awaitSpace(IDLE_READER_MILLIS)) {
-            delivery.rest();
-        }
-        batches.put(batch);
+    void put(Parcel rows) {
+        delivery.put(rows);
     }
 
-    /** Passes on a task's rows. Those in the spill folder are read back for one task at a time, and only once there is room. */
-    void release(Holdback rows) {
-        synchronized (releasing) {
-            long largestBytes = rows.largestSpooledBytes();
-            if (largestBytes > 0) {
-                delivery.awaitRoom(largestBytes);
-            }
-            rows.release();
-        }
+    /** Blocks while the reader is behind. The caller must have no task under way, since that holds its node's memory. */
+    void awaitReader() {
+        delivery.awaitReader();
     }
 
     void countTask(ScanProtocol.End end) {
@@ -167,30 +148,26 @@ final class ScanResult implements Scans.Result {
 
     /** Throws if the scan has failed or been closed. */
     void check() {
-        batches.check();
+        delivery.check();
     }
 
     /** Whether the scan has failed or been closed. */
     boolean hasFailed() {
-        return failed;
-    }
-
-    Engine.Spool newSpool() {
-        return engine.newSpool(List.of());
+        return delivery.hasFailed();
     }
 
     void end() {
         columns.complete(List.of());
-        batches.end();
-        delivery.rest();
+        delivery.end();
     }
 
     void fail(TidewaterException failure) {
-        failed = true;
-        batches.fail(failure);
-        delivery.close();
         columns.completeExceptionally(failure);
-        tasks.forEach(RemoteTask::cancel);
+        try {
+            delivery.fail(failure);
+        } finally {
+            tasks.forEach(RemoteTask::cancel);
+        }
     }
 
     private void count(ScanStatistics more) {

@@ -9,15 +9,13 @@ import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
-import io.tidewater.spi.node.MemoryPool;
-import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Coordinates this node's scans. It tells the node's worker of coordinators that have gone, and closes it. */
 public final class ScanService implements Scans, AutoCloseable {
@@ -27,8 +25,7 @@ public final class ScanService implements Scans, AutoCloseable {
     private final Scan.Tools tools;
     private final Worker worker;
 
-    /** Apart from the tasks' memory, since a scan that has its room may be waiting for a task. */
-    private final MemoryPool deliveries;
+    private final Delivery.Room room;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
@@ -38,18 +35,9 @@ public final class ScanService implements Scans, AutoCloseable {
         this.engine = engine;
         timer.setRemoveOnCancelPolicy(true);
         this.tools = new Scan.Tools(
-                node,
-                cluster,
-                catalog,
-                cache,
-                ConcurrentHashMap.newKeySet(),
-                timer,
-                new AtomicLong(node.bytesFor(MemoryShare.HELD_BACK_ROWS) / 2),
-                new Semaphore(MAX_HEDGES));
+                node, cluster, catalog, cache, ConcurrentHashMap.newKeySet(), timer, new Semaphore(MAX_HEDGES));
         this.worker = worker;
-        // Requests may take two thirds of a pool, which makes the other halves of both shares.
-        this.deliveries =
-                new MemoryPool((node.bytesFor(MemoryShare.HELD_BACK_ROWS) + node.bytesFor(MemoryShare.SPOOLS)) * 3 / 4);
+        this.room = Delivery.Room.of(node.memory(), () -> engine.newSpool(List.of()));
         cluster.subscribe(this::abandonSilentNodes);
     }
 
@@ -58,7 +46,7 @@ public final class ScanService implements Scans, AutoCloseable {
         TableDefinition table =
                 tools.cluster().state().table(request.cut().tableId()).definition();
         Job job = Job.of(table, request);
-        ScanResult result = new ScanResult(engine, job, deliveries, deadline);
+        ScanResult result = new ScanResult(engine, job, room, deadline);
         Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);
         return result;
     }

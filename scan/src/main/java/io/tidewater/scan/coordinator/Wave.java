@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ final class Wave {
 
     private final Scan.Tools tools;
     private final ScanResult result;
-    private final Consumer<ColumnBatch> rows;
+    private final Consumer<Parcel> rows;
     private final BiFunction<String, Task, @Nullable String> standIns;
     private final Failures failures;
     private final Queue<PositionRanges> covered = new ConcurrentLinkedQueue<>();
@@ -54,7 +53,7 @@ final class Wave {
     Wave(
             Scan.Tools tools,
             ScanResult result,
-            Consumer<ColumnBatch> rows,
+            Consumer<Parcel> rows,
             BiFunction<String, Task, @Nullable String> standIns,
             Failures failures) {
         this.tools = tools;
@@ -71,6 +70,7 @@ final class Wave {
      */
     List<PositionRanges> run(
             Map<String, PositionRanges> hot, FileQueue queue, BiFunction<PositionRanges, List<FilePart>, Task> tasks) {
+        result.awaitReader();
         result.check();
         Set<String> nodes = new HashSet<>(hot.keySet());
         nodes.addAll(queue.nodes());
@@ -84,8 +84,12 @@ final class Wave {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (String node : nodes) {
                 Turn first = next.apply(node, hot.getOrDefault(node, PositionRanges.EMPTY));
-                Supplier<@Nullable Turn> more =
-                        () -> result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
+                Supplier<@Nullable Turn> more = () -> {
+                    if (queue.mayHaveMoreFor(node)) {
+                        result.awaitReader();
+                    }
+                    return result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
+                };
                 if (first != null && queue.mayHaveMoreFor(node)) {
                     threads.execute(() -> finishAll(first, more));
                     for (int lane = 1; lane < queue.tasksAtOnce(); lane++) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Carries batches from producers to one reader, and holds the producers back when it is full. Calls block. */
-public final class BatchQueue {
+final class BatchQueue {
     private final Queue<ColumnBatch> batches = new ArrayDeque<>();
     private final long capacityBytes;
     private final Deadline deadline;
@@ -17,15 +17,15 @@ public final class BatchQueue {
     private boolean ended;
     private @Nullable TidewaterException failure;
 
-    public BatchQueue(long capacityBytes, Deadline deadline) {
+    BatchQueue(long capacityBytes, Deadline deadline) {
         this.capacityBytes = capacityBytes;
         this.deadline = deadline;
     }
 
     /** Throws the queue's failure, if it has one. */
-    public synchronized void put(ColumnBatch batch) {
+    synchronized void put(ColumnBatch batch) {
         while (failure == null && sizeBytes >= capacityBytes) {
-            pause(deadline);
+            pause();
         }
         check();
         batches.add(batch);
@@ -33,22 +33,10 @@ public final class BatchQueue {
         notifyAll();
     }
 
-    /** Whether {@link #put} would go ahead without waiting, at the latest after this time. */
-    public synchronized boolean awaitSpace(long millis) {
-        Deadline patience = deadline.atMostMillis(millis);
-        while (failure == null && sizeBytes >= capacityBytes) {
-            if (patience.hasPassed()) {
-                return false;
-            }
-            pause(patience);
-        }
-        return true;
-    }
-
     /** Null at the end. A failure is thrown at once, ahead of the batches that wait. */
-    public synchronized @Nullable ColumnBatch take() {
+    synchronized @Nullable ColumnBatch take() {
         while (failure == null && batches.isEmpty() && !ended) {
-            pause(deadline);
+            pause();
         }
         check();
         ColumnBatch batch = batches.poll();
@@ -59,13 +47,13 @@ public final class BatchQueue {
         return batch;
     }
 
-    public synchronized void end() {
+    synchronized void end() {
         ended = true;
         notifyAll();
     }
 
     /** The first failure stands. */
-    public synchronized void fail(TidewaterException cause) {
+    synchronized void fail(TidewaterException cause) {
         if (failure == null) {
             failure = cause;
             batches.clear();
@@ -74,18 +62,18 @@ public final class BatchQueue {
     }
 
     /** Throws the queue's failure, if it has one. */
-    public synchronized void check() {
+    synchronized void check() {
         if (failure != null) {
             throw failure;
         }
     }
 
-    private void pause(Deadline until) {
+    private void pause() {
         try {
             if (deadline.hasPassed()) {
                 fail(QueryErrors.timedOut());
             } else {
-                TimeUnit.MILLISECONDS.timedWait(this, until.remainingMillis());
+                TimeUnit.MILLISECONDS.timedWait(this, deadline.remainingMillis());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

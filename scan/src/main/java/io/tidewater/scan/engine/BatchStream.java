@@ -18,6 +18,9 @@ public interface BatchStream extends AutoCloseable {
     @Nullable
     ColumnBatch next();
 
+    /** Says that the reader has dropped the last batch, which otherwise counts as held until it asks for the next. */
+    default void letGo() {}
+
     /** Stops the work. Any thread may call it, more than once; a blocked {@link #next} then fails. */
     @Override
     void close();

@@ -5,7 +5,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.node.MemoryPlan;
-import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
@@ -52,9 +51,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         Path directory = node.directory().resolve("engine").toAbsolutePath();
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
-                emptyFolder(directory.resolve("spools")),
-                new AtomicLong(node.bytesFor(MemoryShare.SPOOLS) / 2),
-                new AtomicLong(spillBytes / 2));
+                emptyFolder(directory.resolve("spools")), node.memory().newSpare(), new AtomicLong(spillBytes / 2));
         timer.setRemoveOnCancelPolicy(true);
         threads = new ThreadPoolExecutor(
                 0,
@@ -97,7 +94,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
 
     @Override
     public Spool newSpool(List<ResultColumn> columns) {
-        return new FileSpool(spoolBudget, columns);
+        return new FileSpool(spoolBudget, columns, 0);
     }
 
     @Override

@@ -47,6 +47,6 @@ public interface Engine {
     /** Reads a stream to its end and closes it. Small results stay in memory, and large ones spill to disk. */
     Spool materialize(BatchStream stream);
 
-    /** An empty spool, for one thread to fill. */
+    /** An empty spool that takes no heap, for one thread to fill. */
     Spool newSpool(List<ResultColumn> columns);
 }

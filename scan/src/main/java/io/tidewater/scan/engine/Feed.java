@@ -20,7 +20,7 @@ final class Feed {
     private final Reply.Wanted wanted;
     private final RowSource source;
     private final RowSource.Pieces pieces;
-    private final BatchBuilder builder;
+    private BatchBuilder builder;
 
     /** A batch leaves out its null columns, so its own size does not bound this. */
     private final int mostRows;
@@ -35,8 +35,7 @@ final class Feed {
         mostRows = Math.min(
                 ENOUGH_ROWS,
                 PORTION_BYTES / (Long.BYTES * Math.max(1, wanted.columns().size())));
-        builder = new BatchBuilder(Results.carriersOf(
-                wanted.columns().stream().map(source.columns()::get).toList()));
+        builder = newBuilder();
     }
 
     Portion next() {
@@ -64,6 +63,24 @@ final class Feed {
             nextRow += count;
             rows += count;
         }
-        return new Portion(wanted.scan(), rows, builder.build(), false);
+        Portion portion = new Portion(wanted.scan(), rows, builder.build(), false);
+        dropLargeRows(portion);
+        return portion;
+    }
+
+    /** DuckDB may never ask for more, and does not say so. */
+    private void dropLargeRows(Portion sent) {
+        if (piece != null && nextRow == piece.toRow()) {
+            piece = null;
+            pieces.letGo();
+        }
+        if (sent.batch().sizeBytes() > 3 * PORTION_BYTES) {
+            builder = newBuilder();
+        }
+    }
+
+    private BatchBuilder newBuilder() {
+        return new BatchBuilder(Results.carriersOf(
+                wanted.columns().stream().map(source.columns()::get).toList()));
     }
 }

@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.node.SpareMemory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -25,10 +26,11 @@ final class FileSpool implements Engine.Spool {
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** The bytes that all of a node's spools may still take. */
-    record Budget(Path directory, AtomicLong heapBytes, AtomicLong diskBytes) {}
+    record Budget(Path directory, SpareMemory heap, AtomicLong diskBytes) {}
 
     private final Budget budget;
     private final List<ResultColumn> columns;
+    private final long maxHeapBytes;
     private final List<ColumnBatch> held = new ArrayList<>();
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
@@ -36,14 +38,15 @@ final class FileSpool implements Engine.Spool {
     private long spilledBatches;
     private long rowCount;
 
-    FileSpool(Budget budget, List<ResultColumn> columns) {
+    FileSpool(Budget budget, List<ResultColumn> columns, long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.budget = budget;
         this.columns = columns;
     }
 
     static FileSpool of(BatchStream stream, Budget budget) {
         try (stream) {
-            FileSpool spool = new FileSpool(budget, stream.columns());
+            FileSpool spool = new FileSpool(budget, stream.columns(), MAX_HEAP_BYTES);
             try {
                 for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
                     if (!spool.add(batch)) {
@@ -61,9 +64,10 @@ final class FileSpool implements Engine.Spool {
 
     @Override
     public boolean add(ColumnBatch batch) {
-        if (file == null && heapBytes.get() < MAX_HEAP_BYTES && claim(budget.heapBytes(), heapBytes, batch)) {
+        if (file == null && heapBytes.get() < maxHeapBytes && budget.heap().tryTake(batch.sizeBytes())) {
+            heapBytes.addAndGet(batch.sizeBytes());
             held.add(batch);
-        } else if (claim(budget.diskBytes(), diskBytes, batch)) {
+        } else if (claimDisk(batch)) {
             spill(batch);
         } else {
             return false;
@@ -89,7 +93,7 @@ final class FileSpool implements Engine.Spool {
 
     @Override
     public void close() {
-        budget.heapBytes().addAndGet(heapBytes.getAndSet(0));
+        budget.heap().giveBack(heapBytes.getAndSet(0));
         budget.diskBytes().addAndGet(diskBytes.getAndSet(0));
         try {
             if (file != null) {
@@ -115,10 +119,10 @@ final class FileSpool implements Engine.Spool {
         }
     }
 
-    private static boolean claim(AtomicLong free, AtomicLong mine, ColumnBatch batch) {
+    private boolean claimDisk(ColumnBatch batch) {
         int size = batch.sizeBytes();
-        boolean fits = free.getAndUpdate(left -> left >= size ? left - size : left) >= size;
-        mine.addAndGet(fits ? size : 0);
+        boolean fits = budget.diskBytes().getAndUpdate(left -> left >= size ? left - size : left) >= size;
+        diskBytes.addAndGet(fits ? size : 0);
         return fits;
     }
 

@@ -1,11 +1,13 @@
 package io.tidewater.scan.engine;
 
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Small conversions between a table's terms and a result's. */
@@ -47,5 +49,25 @@ public final class Results {
                 .mapToObj(index ->
                         new Column(batch.fieldId(index), "", batch.column(index).type(), true))
                 .toList();
+    }
+
+    /** The same rows in batches of at most this size, or of one row. They are made as they are read. */
+    public static Stream<ColumnBatch> slices(ColumnBatch batch, int maxBytes) {
+        int rows = batch.rowCount();
+        if (batch.sizeBytes() <= maxBytes || rows <= 1) {
+            return Stream.of(batch);
+        }
+        int step = Math.ceilDiv(rows, batch.sizeBytes() / (maxBytes / 4 * 3) + 1);
+        return IntStream.range(0, Math.ceilDiv(rows, step))
+                .mapToObj(part -> rowsOf(batch, part * step, Math.min(rows, (part + 1) * step)))
+                .flatMap(part -> slices(part, maxBytes));
+    }
+
+    private static ColumnBatch rowsOf(ColumnBatch batch, int fromRow, int toRow) {
+        BatchBuilder part = new BatchBuilder(storedColumnsOf(batch));
+        for (int index = 0; index < batch.columnCount(); index++) {
+            part.column(index).addRows(batch.column(index), fromRow, toRow);
+        }
+        return part.build();
     }
 }

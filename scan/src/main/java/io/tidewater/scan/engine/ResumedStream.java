@@ -31,6 +31,11 @@ public final class ResumedStream implements BatchStream {
     }
 
     @Override
+    public void letGo() {
+        rest.letGo();
+    }
+
+    @Override
     public void close() {
         rest.close();
     }

@@ -31,6 +31,9 @@ record RowSource(
         /** Null at the end. It may block. */
         @Nullable
         HotBatch next();
+
+        /** The last piece has been dropped. */
+        default void letGo() {}
     }
 
     static RowSource of(List<ResultColumn> columns, List<ColumnBatch> batches) {
@@ -44,9 +47,17 @@ record RowSource(
     static RowSource streaming(List<ResultColumn> columns, long estimatedRows, Supplier<BatchStream> open) {
         return new RowSource(columns, null, estimatedRows, false, () -> {
             BatchStream stream = open.get();
-            return () -> {
-                ColumnBatch batch = stream.next();
-                return batch == null ? null : whole(batch);
+            return new Pieces() {
+                @Override
+                public @Nullable HotBatch next() {
+                    ColumnBatch batch = stream.next();
+                    return batch == null ? null : whole(batch);
+                }
+
+                @Override
+                public void letGo() {
+                    stream.letGo();
+                }
             };
         });
     }

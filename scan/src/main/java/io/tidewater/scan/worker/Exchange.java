@@ -3,7 +3,6 @@ package io.tidewater.scan.worker;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.BatchStream;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's end of one task's result. The task's thread fills a page, and then waits until it has been asked for. */
@@ -23,15 +23,19 @@ final class Exchange {
     private static final int PAGE_BYTES = 1 << 20;
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
+    /** A coordinator asks at once, unless it has frozen, or its reader has stopped and it has no room for more. */
+    private static final long STANDSTILL_MILLIS = 5_000;
+
     private final String coordinator;
     private final Deadline deadline;
     private List<ColumnBatch> batches = new ArrayList<>();
     private long sizeBytes;
     private @Nullable List<ResultColumn> columns;
     private long patienceMillis = Long.MAX_VALUE;
+    private BooleanSupplier isInTheWay = () -> false;
 
     private @Nullable CompletableFuture<Page> asked;
-    private @Nullable TidewaterException failure;
+    private volatile @Nullable TidewaterException failure;
     private @Nullable BatchStream running;
 
     Exchange(String coordinator, Deadline deadline) {
@@ -69,9 +73,10 @@ final class Exchange {
         return running;
     }
 
-    synchronized void check() {
-        if (failure != null) {
-            throw failure;
+    void check() {
+        TidewaterException cause = failure;
+        if (cause != null) {
+            throw cause;
         }
         if (deadline.hasPassed()) {
             throw QueryErrors.timedOut();
@@ -83,26 +88,20 @@ final class Exchange {
         patienceMillis = millis;
     }
 
-    /** A page is about 1 MiB, or a few when its rows are large, and so fits a frame unless a single row does not. */
-    void add(ColumnBatch batch) {
-        if (batch.sizeBytes() > MAX_BATCH_BYTES && batch.rowCount() > 1) {
-            add(rowsOf(batch, 0, batch.rowCount() / 2));
-            add(rowsOf(batch, batch.rowCount() / 2, batch.rowCount()));
-            return;
-        }
-        if (sizeBytes >= PAGE_BYTES) {
-            send(null);
-        }
-        batches.add(batch);
-        sizeBytes += batch.sizeBytes();
+    /** Has the task give up if it stands still while this holds. */
+    void giveWayWhile(BooleanSupplier othersWait) {
+        isInTheWay = othersWait;
     }
 
-    private static ColumnBatch rowsOf(ColumnBatch batch, int fromRow, int toRow) {
-        BatchBuilder part = new BatchBuilder(Results.storedColumnsOf(batch));
-        for (int index = 0; index < batch.columnCount(); index++) {
-            part.column(index).addRows(batch.column(index), fromRow, toRow);
-        }
-        return part.build();
+    /** A page is about 1 MiB, or a few when its rows are large, and so fits a frame unless a single row does not. */
+    void add(ColumnBatch batch) {
+        Results.slices(batch, MAX_BATCH_BYTES).forEach(slice -> {
+            if (sizeBytes >= PAGE_BYTES) {
+                send(null);
+            }
+            batches.add(slice);
+            sizeBytes += slice.sizeBytes();
+        });
     }
 
     /** Sends a statement's whole result, and closes it. */
@@ -152,7 +151,11 @@ final class Exchange {
         Deadline patience = deadline.atMostMillis(patienceMillis);
         try {
             while (asked == null && failure == null && !patience.hasPassed()) {
-                TimeUnit.MILLISECONDS.timedWait(this, patience.remainingMillis());
+                Deadline standstill = patience.atMostMillis(STANDSTILL_MILLIS);
+                TimeUnit.MILLISECONDS.timedWait(this, standstill.remainingMillis() + 1L);
+                if (asked == null && standstill.hasPassed() && isInTheWay.getAsBoolean()) {
+                    break;
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,8 +1,6 @@
 package io.tidewater.scan.worker;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
@@ -54,27 +52,21 @@ final class TaskMemory implements AutoCloseable {
         if (wanted > heldBytes) {
             close();
             if (rows > SHORT_ROWS) {
-                ofLongTasks = awaitLongTurn(wanted);
+                // Those ahead may run for as long as this one may.
+                ofLongTasks = pools.longTasks().forRequest(wanted, deadline, check);
             }
             Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
-            ofPart = pools.part().forRequest(wanted, patience);
-            ofNode = pools.node().forRequest(wanted, patience);
+            ofPart = pools.part().forRequest(wanted, patience, check);
+            ofNode = pools.node().forRequest(wanted, patience, check);
             heldBytes = wanted;
         }
     }
 
-    /** Those ahead may run for as long as this one may, so it waits until its deadline, unless it is given up. */
-    private MemoryPool.Reservation awaitLongTurn(long bytes) {
-        while (true) {
-            try {
-                return pools.longTasks().forRequest(bytes, deadline.atMostMillis(MAX_WAIT_MILLIS));
-            } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.OVERLOADED || deadline.hasPassed()) {
-                    throw e;
-                }
-                check.run();
-            }
-        }
+    /** Whether others wait for what it holds. */
+    boolean isAwaited() {
+        return (ofLongTasks != null && pools.longTasks().hasWaitingRequests())
+                || (ofNode != null
+                        && (pools.part().hasWaitingRequests() || pools.node().hasWaitingRequests()));
     }
 
     /** Counts a batch that has turned out larger than was expected, or fails with OVERLOADED. */

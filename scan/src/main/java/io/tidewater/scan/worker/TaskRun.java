@@ -100,6 +100,7 @@ final class TaskRun {
         this.job = task.job();
         this.exchange = exchange;
         this.memory = new TaskMemory(tools.memory(), exchange.deadline(), exchange::check);
+        exchange.giveWayWhile(memory::isAwaited);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
         this.picksRows = job.picksRows()

@@ -4,57 +4,129 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.scan.engine.DuckEngine;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.node.MemoryPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DeliveryTest {
-    private static final int LARGE = 1 << 20;
+    private static final int MIB = 1 << 20;
 
-    private final MemoryPool pool = new MemoryPool(12 << 20);
+    /** It lends 2 MiB to rows that wait, and admits 2 MiB of large rows. */
+    private final MemoryPool pool = new MemoryPool(12 * MIB);
 
-    @Test
-    void largeResultsTakeTurnsWhileSmallOnesPass() {
-        try (Delivery first = opened(60_000);
-                Delivery second = opened(50)) {
-            first.admit(LARGE);
-            second.admit(1_000);
-            assertThatThrownBy(() -> second.admit(LARGE)).hasMessageContaining("retry later");
-        }
-        assertThat(pool.reservedBytes()).isZero();
-        opened(60_000).admit(100 * LARGE);
+    private final List<Delivery> deliveries = new ArrayList<>();
+    private Path spools;
+    private LoopbackNode node;
+    private DuckEngine engine;
+    private Delivery.Room room;
+
+    @BeforeEach
+    void start(@TempDir Path directory) {
+        node = new LoopbackNode("n1", directory, Map.of("query.spill_bytes", "64MiB"));
+        engine = new DuckEngine(node.context());
+        spools = directory.resolve("engine/spools");
+        room = Delivery.Room.of(pool, () -> engine.newSpool(List.of()));
     }
 
-    @Test
-    void aScanThatNobodyReadsYetTakesNoRoom() {
-        assertThatThrownBy(() -> new Delivery(pool, Deadline.afterMillis(50)).admit(LARGE));
-        assertThat(pool.reservedBytes()).isZero();
-    }
-
-    @Test
-    void aReaderThatHasStoppedLeavesRoomForOthers() {
-        stopReaders(4);
-        opened(60_000).admit(LARGE / 2);
-        assertThat(pool.reservedBytes()).isEqualTo(8 << 20);
-    }
-
-    /** Any number of them should leave room. */
-    @Test
-    void expectedFailureOfAReadBehindManyStoppedReaders() {
-        stopReaders(5);
-        assertThatThrownBy(() -> opened(50).admit(LARGE / 2)).hasMessageContaining("retry later");
-    }
-
-    private void stopReaders(int count) {
-        for (int reader = 0; reader < count; reader++) {
-            Delivery stopped = opened(60_000);
-            stopped.admit(LARGE / 2);
-            stopped.rest();
+    @AfterEach
+    void closingGivesAllBack() throws IOException {
+        deliveries.forEach(delivery -> delivery.fail(QueryErrors.cancelled()));
+        engine.close();
+        node.close();
+        assertThat(pool.lentBytes() + room.largeRows().reservedBytes()).isZero();
+        try (Stream<Path> files = Files.list(spools)) {
+            assertThat(files).isEmpty();
         }
     }
 
-    private Delivery opened(long timeoutMillis) {
-        Delivery delivery = new Delivery(pool, Deadline.afterMillis(timeoutMillis));
-        delivery.open();
+    @Test
+    void stoppedReadersHoldLittleAndLeaveThePoolItsThirds() {
+        long inHandBytes = 0;
+        for (int reader = 0; reader < 30; reader++) {
+            inHandBytes += holding(page(1_000, 1_000), 60_000).take().sizeBytes();
+        }
+
+        assertThat(inHandBytes).isLessThan(2 * MIB + 28 * Parcel.SLICE_BYTES);
+        assertThat(pool.lentBytes()).isBetween(1L, 2L * MIB);
+        pool.forBackground(pool.stepBytes());
+        pool.forRequest(1).resize(pool.stepBytes() - 1);
+        List<ColumnBatch> page = page(1_000, 1_000);
+        assertThat(Results.rowsOf(drain(holding(page, 60_000)))).isEqualTo(Results.rowsOf(page));
+    }
+
+    @Test
+    void largeRowsTakeTurnsWhileOthersPass() {
+        Delivery first = holding(page(1, 3 * MIB), 60_000);
+        first.take();
+
+        assertThatThrownBy(holding(page(1, 3 * MIB), 50)::take).hasMessageContaining("retry later");
+        assertThat(drain(holding(page(3_000, 1_000), 60_000))).isNotEmpty();
+        first.letGo();
+        assertThat(drain(holding(page(1, 3 * MIB), 60_000))).hasSize(1);
+    }
+
+    @Test
+    void withoutRoomAPageWaitsUntilTheReaderHasHadTheOneBefore() {
+        holding(page(32_500, 1_000), 60_000);
+        List<ColumnBatch> page = page(3_000, 1_000);
+        Delivery stopped = holding(page, 50);
+        assertThatThrownBy(() -> stopped.pack(page, 0))
+                .hasMessage(QueryErrors.timedOut().getMessage());
+
+        Delivery reading = holding(page, 60_000);
+        reading.take();
+        reading.letGo();
+        assertThat(reading.pack(page, 0).isCounted()).isFalse();
+    }
+
+    @Test
+    void aTaskThatIsFarAheadKeepsInStepWithTheReader() {
+        List<ColumnBatch> page = page(100, 1_000);
+        Delivery delivery = holding(page, 50);
+        delivery.put(delivery.pack(page, 0));
+        delivery.take();
+        delivery.letGo();
+
+        delivery.put(delivery.pack(page, 2 * Delivery.MAX_AHEAD_BYTES));
+        assertThatThrownBy(() -> delivery.pack(page, 2 * Delivery.MAX_AHEAD_BYTES))
+                .hasMessage(QueryErrors.timedOut().getMessage());
+    }
+
+    private Delivery holding(List<ColumnBatch> page, long timeoutMillis) {
+        Delivery delivery = new Delivery(room, Deadline.afterMillis(timeoutMillis));
+        deliveries.add(delivery);
+        delivery.put(delivery.pack(page, 0));
         return delivery;
+    }
+
+    private static List<ColumnBatch> drain(Delivery delivery) {
+        delivery.end();
+        return Stream.generate(delivery::take).takeWhile(batch -> batch != null).toList();
+    }
+
+    private static List<ColumnBatch> page(int rows, int textBytes) {
+        BatchBuilder builder = new BatchBuilder(
+                List.of(new Column(1, "id", ColumnType.INTEGER, true), new Column(2, "text", ColumnType.TEXT, true)));
+        for (int row = 0; row < rows; row++) {
+            builder.addRow(row, "x".repeat(textBytes));
+        }
+        return List.of(builder.build());
     }
 }

@@ -7,9 +7,20 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.node.MemoryPool;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +53,41 @@ class ScanMemoryTest extends ScanFixture {
         await(() -> pools.stream().allMatch(pool -> pool.reservedBytes() == 0));
     }
 
+    /** They are open cursors, or the subqueries of one query. */
+    @Test
+    void readersThatHaveStoppedKeepNoOtherWaiting() {
+        writeTexts(36, 100, 1_000);
+        ScanRequest request = new ScanRequest(table.cut(), null, List.of(NAME), List.of(), null);
+        List<Scans.Result> stopped = new ArrayList<>();
+        long rows = 0;
+        while (stopped.size() < 40) {
+            stopped.add(nodes.getFirst().scans.scan(request, Deadline.afterMillis(60_000)));
+            rows += stopped.getLast().next().rowCount();
+        }
+        await(() -> nodes.stream().allMatch(node -> node.metric("scan_tasks_running") == 0));
+
+        for (Scans.Result result : stopped) {
+            rows += result.drain().stream().mapToInt(ColumnBatch::rowCount).sum();
+        }
+        assertThat(rows).isEqualTo(40 * 3_600);
+        await(() -> nodes.stream().allMatch(node -> node.metric("memory_reserved_bytes") == 0));
+    }
+
+    /** Each subquery stops at its first row, and DuckDB does not say so. */
+    @Test
+    void oneQueryDoesNotWaitForTheLargeRowsThatItHasSeen() {
+        writeTexts(3, 1, 5_000_000);
+        ScanRequest request = new ScanRequest(table.cut(), null, List.of(NAME), List.of(), null);
+        FakeNode node = nodes.getFirst();
+        Input rows = new Input.Reopened(Results.columnsOf(List.of(NAME)), () -> scan(request));
+        String sql = String.join(
+                " UNION ALL ", Collections.nCopies(12, "(SELECT length(%s) FROM r LIMIT 1)".formatted(NAME.name())));
+
+        BatchStream result = node.engine.run(new Statement(sql, List.of(), Map.of("r", rows)), soon());
+
+        assertThat(Results.rowsOf(result.drain())).hasSize(12).containsOnly(List.of(5_000_000L));
+    }
+
     /** The store may take seconds, and scans of recent rows need that memory meanwhile. */
     @Test
     void aTaskHoldsNoMemoryWhileItOpensFiles() {
@@ -61,5 +107,15 @@ class ScanMemoryTest extends ScanFixture {
 
         assertThat(opened).hasPositiveValue();
         assertThat(patience.hasPassed()).isFalse();
+    }
+
+    private void writeTexts(int batches, int rows, int textBytes) {
+        for (int batch = 0; batch < batches; batch++) {
+            BatchBuilder builder = new BatchBuilder(SCHEMA.columns());
+            for (long row = 0; row < rows; row++) {
+                builder.addRow(row, Instant.EPOCH, 1, "x".repeat(textBytes));
+            }
+            table.append(batch % PARTITIONS, builder.buildForWrite());
+        }
     }
 }

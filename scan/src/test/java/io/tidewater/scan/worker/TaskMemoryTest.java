@@ -5,20 +5,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.node.MemoryPool;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TaskMemoryTest {
     private final MemoryPool node = MemoryPool.ofNode(1536L << 20);
     private final TaskMemory.Pools pools = TaskMemory.Pools.of(node);
 
-    /** Tasks whose readers have stopped, as those of open cursors have, should leave room for another long one. */
+    /** Its coordinator has frozen, or has no room for its rows. */
     @Test
-    void expectedFailureOfALongTaskBehindTwoThatStandStill() {
-        new TaskMemory(pools, Deadline.afterMillis(60_000), () -> {}).await(1_000_000, 0);
-        new TaskMemory(pools, Deadline.afterMillis(60_000), () -> {}).await(1_000_000, 0);
+    void aTaskThatStandsStillGivesWayOnlyToOneThatWaits() {
+        Exchange exchange = new Exchange("n1", Deadline.afterMillis(120_000));
+        TaskMemory first = new TaskMemory(pools, exchange.deadline(), exchange::check);
+        first.await(1_000_000, 0);
+        new TaskMemory(pools, exchange.deadline(), () -> {}).await(1_000_000, 0);
+        exchange.giveWayWhile(first::isAwaited);
+        assertThat(first.isAwaited()).isFalse();
 
-        assertThatThrownBy(() -> new TaskMemory(pools, Deadline.afterMillis(50), () -> {}).await(1_000_000, 0))
-                .hasMessageContaining("retry later");
+        CompletableFuture<Void> third = CompletableFuture.runAsync(
+                () -> new TaskMemory(pools, Deadline.afterMillis(60_000), () -> {}).await(1_000_000, 0),
+                Thread::startVirtualThread);
+        try (first) {
+            assertThatThrownBy(() -> exchange.send(null)).hasMessageContaining("not read in time");
+        }
+
+        third.join();
     }
 
     @Test

@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
  * The heap that all work in flight on a node shares. Background work and requests may each take two thirds of it, so each has
  * a third that the other cannot take. Either may always have one reservation, however large, which then runs alone.
  *
- * <p>Reserve once for a step, and never wait for a reservation while holding one.
+ * <p>Reserve once for a step, and never wait for a reservation while holding one. What is held for as long as a client pleases is
+ * {@link SpareMemory} instead.
  */
 public final class MemoryPool {
     private static final long RETRY_MILLIS = 250;
+    private static final long CHECK_MILLIS = 100;
 
     private final long capacityBytes;
     private final Side background = new Side();
     private final Side requests = new Side();
     private final AtomicLong smallRequestBytes = new AtomicLong();
+
+    // Guarded by this.
+    private long lentBytes;
 
     /** Guarded by the pool. */
     private static final class Side {
@@ -73,9 +78,9 @@ public final class MemoryPool {
     }
 
     public static MemoryPool ofNode(long nodeBytes) {
-        return new MemoryPool(MemoryShare.SORTED_SLICE.of(nodeBytes)
-                + MemoryShare.HELD_BACK_ROWS.of(nodeBytes)
-                + MemoryShare.SPOOLS.of(nodeBytes));
+        return new MemoryPool(MemoryShare.POOL_FOR_BACKGROUND.of(nodeBytes)
+                + MemoryShare.POOL_FOR_REQUESTS.of(nodeBytes)
+                + MemoryShare.POOL_FOR_EITHER.of(nodeBytes));
     }
 
     /** The most that one step should take, which is what each side is sure of. */
@@ -87,14 +92,28 @@ public final class MemoryPool {
         return background.heldBytes + requests.heldBytes;
     }
 
+    /** What all its {@link SpareMemory} holds. */
+    public synchronized long lentBytes() {
+        return lentBytes;
+    }
+
+    public synchronized boolean hasWaitingRequests() {
+        return !requests.waiting.isEmpty();
+    }
+
+    /** It may hold half a step. */
+    public SpareMemory newSpare() {
+        return new SpareMemory(this, stepBytes() / 2);
+    }
+
     /** Waits for room, ahead of all other background work. */
     public Reservation forSeal(long bytes) {
-        return await(background, background.urgent, bytes, null);
+        return await(background, background.urgent, bytes, null, null);
     }
 
     /** Waits for room, in turn. An interrupt ends the wait with {@link ErrorCode#UNAVAILABLE}. */
     public Reservation forBackground(long bytes) {
-        return await(background, background.waiting, bytes, null);
+        return await(background, background.waiting, bytes, null, null);
     }
 
     /** For background work that can do without: null if there is no room now, or if others wait for it. */
@@ -114,7 +133,12 @@ public final class MemoryPool {
 
     /** Waits for room, in turn, and fails with {@link ErrorCode#OVERLOADED} at the deadline. */
     public Reservation forRequest(long bytes, Deadline deadline) {
-        return await(requests, requests.waiting, bytes, deadline);
+        return await(requests, requests.waiting, bytes, deadline, null);
+    }
+
+    /** @param check is run now and then, and throws to give up. It must take no lock */
+    public Reservation forRequest(long bytes, Deadline deadline, Runnable check) {
+        return await(requests, requests.waiting, bytes, deadline, check);
     }
 
     /** Starts empty. */
@@ -127,8 +151,19 @@ public final class MemoryPool {
         return smallRequestBytes.get();
     }
 
+    synchronized long idleBytes() {
+        return capacityBytes - reservedBytes() - lentBytes;
+    }
+
+    synchronized void lend(long bytes) {
+        lentBytes += bytes;
+        if (bytes < 0) {
+            notifyAll();
+        }
+    }
+
     private synchronized Reservation await(
-            Side side, Deque<Reservation> line, long bytes, @Nullable Deadline deadline) {
+            Side side, Deque<Reservation> line, long bytes, @Nullable Deadline deadline, @Nullable Runnable check) {
         Reservation reservation = new Reservation(side);
         line.add(reservation);
         try {
@@ -137,7 +172,12 @@ public final class MemoryPool {
                 if (deadline != null && deadline.hasPassed()) {
                     throw overloaded();
                 }
-                wait(deadline == null ? 0 : Math.max(1, deadline.remainingMillis()));
+                long millis = deadline == null ? 0 : Math.max(1, deadline.remainingMillis());
+                if (check != null) {
+                    check.run();
+                    millis = Math.min(millis, CHECK_MILLIS);
+                }
+                wait(millis);
             }
             return reservation;
         } catch (InterruptedException e) {
@@ -149,9 +189,9 @@ public final class MemoryPool {
         }
     }
 
-    /** What the other side holds beyond its limit is one large step, and takes nothing from this side's third. */
+    /** What the other side holds beyond its limit is one large step, and takes nothing from this side's third. Nor does what is lent. */
     private boolean hasRoom(Side side, long more) {
-        long other = reservedBytes() - side.heldBytes;
+        long other = reservedBytes() - side.heldBytes + lentBytes;
         return side.heldBytes + more <= Math.clamp(capacityBytes - other, stepBytes(), 2 * stepBytes());
     }
 

@@ -18,11 +18,12 @@ public enum MemoryShare {
     BACKLOG_STRETCH(64, Place.COUNTED_ELSEWHERE),
     FILE_FETCHES(48, Place.HEAP),
     FILE_FOOTERS(64, Place.HEAP),
-    SORTED_SLICE(32, Place.HEAP),
+    /** The thirds of the {@link MemoryPool}, which also lends to spools and to rows that wait for their readers. */
+    POOL_FOR_BACKGROUND(32, Place.HEAP),
+    POOL_FOR_REQUESTS(32, Place.HEAP),
+    POOL_FOR_EITHER(32, Place.HEAP),
     HOT_KEYS(32, Place.HEAP),
     MIRRORS(16, Place.HEAP),
-    HELD_BACK_ROWS(32, Place.HEAP),
-    SPOOLS(32, Place.HEAP),
     KEPT_ROLLUPS(256, Place.HEAP),
     REPEATED_ROLLUPS(512, Place.HEAP),
     UNSAVED_PIECES(8, Place.NATIVE);

@@ -44,8 +44,8 @@ public record NodeContext(
                 MemoryPool.ofNode(memoryBytes));
         metrics.gauge(
                 "memory_reserved_bytes",
-                "Heap that steps of work and requests have reserved",
-                () -> memory.reservedBytes() + memory.smallRequestBytes());
+                "Heap that steps of work, requests and unread rows have reserved",
+                () -> memory.reservedBytes() + memory.smallRequestBytes() + memory.lentBytes());
         metrics.gauge(
                 "background_failures_total", "Attempts at background work that failed", background::failedAttempts);
         metrics.gauge(

@@ -60,6 +60,11 @@ final class MeteredStream implements BatchStream {
     }
 
     @Override
+    public void letGo() {
+        source.letGo();
+    }
+
+    @Override
     public void close() {
         source.close();
     }
