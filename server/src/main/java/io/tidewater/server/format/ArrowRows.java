@@ -84,7 +84,7 @@ final class ArrowRows {
 
     private static void readStream(PushbackInputStream body, BufferAllocator allocator, RowAssembler rows)
             throws IOException {
-        try (ArrowStreamReader reader = new ArrowStreamReader(new BoundedMessages(body, allocator), allocator)) {
+        try (ArrowStreamReader reader = new ArrowStreamReader(new BoundedMessages(body, allocator, rows), allocator)) {
             VectorSchemaRoot root = reader.getVectorSchemaRoot();
             List<ColumnBuilder> columns = rows.columns(
                     root.getSchema().getFields().stream().map(Field::getName).toList());
@@ -251,11 +251,13 @@ final class ArrowRows {
     /** Arrow allocates whatever length a message claims for its header, so the claim is checked first. */
     private static final class BoundedMessages extends MessageChannelReader {
         private final PushbackInputStream body;
+        private final RowAssembler rows;
         private @Nullable ArrowBuf lastBuffer;
 
-        BoundedMessages(PushbackInputStream body, BufferAllocator allocator) {
+        BoundedMessages(PushbackInputStream body, BufferAllocator allocator, RowAssembler rows) {
             super(new ReadChannel(Channels.newChannel(body)), allocator);
             this.body = body;
+            this.rows = rows;
         }
 
         @Override
@@ -272,6 +274,9 @@ final class ArrowRows {
             }
             MessageResult message = super.readNext();
             lastBuffer = message == null ? lastBuffer : message.getBodyBuffer();
+            if (message != null) {
+                rows.parserTakes(ArrowHeaders.heapBytes(message.getMessage()));
+            }
             return message;
         }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -25,6 +26,8 @@ import java.io.SequenceInputStream;
 import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -40,6 +43,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.IntVector;
@@ -49,6 +53,10 @@ import org.apache.arrow.vector.dictionary.Dictionary;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.ipc.WriteChannel;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.junit.jupiter.api.Test;
@@ -312,6 +320,30 @@ class RowFormatTest {
                 .isInstanceOfSatisfying(
                         TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
         assertThat(most.get()).isBetween(32L << 20, 100L << 20);
+    }
+
+    /** Both children of each struct are the same bytes, so 3 KB stand for 260,000 fields. */
+    @Test
+    void anArrowSchemaThatSharesItsPartsIsRefusedBeforeItHasExpanded() throws IOException {
+        FlatBufferBuilder parts = new FlatBufferBuilder();
+        int[] fields = {};
+        for (int depth = 0; depth < 17; depth++) {
+            int children = parts.createVectorOfTables(fields);
+            int name = parts.createString("c0");
+            int type = new ArrowType.Struct().getType(parts);
+            int field = org.apache.arrow.flatbuf.Field.createField(
+                    parts, name, true, org.apache.arrow.flatbuf.Type.Struct_, type, 0, children, 0);
+            fields = new int[] {field, field};
+        }
+        int schema = org.apache.arrow.flatbuf.Schema.createSchema(
+                parts, (short) 0, parts.createVectorOfTables(fields), 0, 0);
+        ByteBuffer header =
+                MessageSerializer.serializeMessage(parts, MessageHeader.Schema, schema, 0, IpcOption.DEFAULT);
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        MessageSerializer.writeMessageBuffer(new WriteChannel(Channels.newChannel(body)), header.remaining(), header);
+
+        assertThatThrownBy(() -> readArrow(body.toByteArray(), NUMBER_AND_TEXT))
+                .hasMessageContaining("its schema is too large");
     }
 
     @Test
