@@ -109,6 +109,22 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
+    void savepointsTakeFromThePortsMemoryUntilTheirBlockEnds() throws SQLException {
+        String name = "s".repeat(1_000_000);
+        connection.setAutoCommit(false);
+        for (int round = 0; round < 2; round++) {
+            run("SAVEPOINT " + name);
+            assertThat(stateOf(() -> {
+                        for (int savepoint = 0; savepoint < 100; savepoint++) {
+                            run("SAVEPOINT " + name);
+                        }
+                    }))
+                    .isEqualTo("53200");
+            connection.rollback();
+        }
+    }
+
+    @Test
     void aBlockKeepsItsModesAndEndsEvenIfItsCommitFails() throws SQLException {
         run("CREATE TABLE modes (n INTEGER)");
         assertThat(stateOf(() -> run("BEGIN READ ONLY; INSERT INTO modes VALUES (1)")))

@@ -27,8 +27,11 @@ final class Block {
 
     private static final int MAX_SAVEPOINTS = 1_000;
 
-    /** Of the settings, {@code lasting} are those that outlast the block, which lack any SET LOCAL. */
-    record Savepoint(String name, Variables current, Variables lasting, int rowCount) {}
+    /**
+     * @param lasting the settings that outlast the block, which lack any SET LOCAL
+     * @param weightBytes the heap that it and all before it take
+     */
+    record Savepoint(String name, Variables current, Variables lasting, int rowCount, long weightBytes) {}
 
     final Variables before;
     final Meanings meanings = new Meanings();
@@ -137,7 +140,17 @@ final class Block {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("A block can have %d savepoints".formatted(MAX_SAVEPOINTS));
         }
-        savepoints.add(new Savepoint(name, current, lasting, held == null ? 0 : held.count()));
+        Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0) : savepoints.getLast();
+        long bytes = 2L * name.length() + current.weightBeyond(last.current) + lasting.weightBeyond(last.lasting);
+        savepoints.add(
+                new Savepoint(name, current, lasting, held == null ? 0 : held.count(), last.weightBytes + bytes));
+    }
+
+    /** The heap that its savepoints and settings take. */
+    long weightBytes() {
+        return before.weightBeyond(null)
+                + lasting.weightBeyond(before)
+                + (savepoints.isEmpty() ? 0 : savepoints.getLast().weightBytes);
     }
 
     /** Forgets the savepoint and all later ones, and returns it. */

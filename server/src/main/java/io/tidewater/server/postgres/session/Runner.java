@@ -216,7 +216,7 @@ public final class Runner {
                 yield session.end(commit) ? "COMMIT" : "ROLLBACK";
             }
             case Statement.Savepoint(String name) -> {
-                session.requireBlock("SAVEPOINT").save(name, session.variables());
+                session.save(name);
                 yield "SAVEPOINT";
             }
             case Statement.Release(String name) -> {

@@ -26,6 +26,9 @@ public final class Session implements AutoCloseable {
     private static final int MAX_STATEMENTS = 4_096;
     private static final int MAX_PORTALS = 64;
 
+    /** Settings and savepoints up to this size need no share, so that a full budget stops no ordinary connection. */
+    private static final long FREE_STATE_BYTES = 64 << 10;
+
     private final Named<Prepared> statements = new Named<>(
             "prepared statement", MAX_STATEMENTS, SqlState.UNKNOWN_STATEMENT, SqlState.DUPLICATE_STATEMENT, _ -> {});
     private final Named<Portal> portals =
@@ -34,6 +37,8 @@ public final class Session implements AutoCloseable {
     private final Supplier<Access> access;
     private final Backend backend;
     private final Allowance memory;
+    private final Allowance stateMemory;
+    private long stateBytes;
 
     private volatile Variables variables;
     private @Nullable Variables lastReported;
@@ -53,6 +58,7 @@ public final class Session implements AutoCloseable {
             long timeoutMillis,
             Allowance memory) {
         this.memory = memory;
+        this.stateMemory = memory.another();
         this.access = access;
         try {
             variables = Variables.atStartup(settings, timeoutMillis);
@@ -123,6 +129,7 @@ public final class Session implements AutoCloseable {
         }
         portals.removeIf(_ -> true);
         statements.removeIf(_ -> true);
+        stateMemory.close();
     }
 
     static PostgresException cancelled() {
@@ -182,6 +189,7 @@ public final class Session implements AutoCloseable {
         if (block != null && value == null && variables.isReadOnly() && !changed.isReadOnly()) {
             throw SqlState.NOT_SUPPORTED.error(name + " cannot be reset in a read-only transaction");
         }
+        countState(weightWith(changed));
         if (block != null && !local) {
             block.lasting = change.apply(block.lasting);
         }
@@ -249,6 +257,17 @@ public final class Session implements AutoCloseable {
         return block;
     }
 
+    void save(String name) {
+        Block open = requireBlock("SAVEPOINT");
+        open.save(name, variables);
+        try {
+            countState(weightWith(variables));
+        } catch (PostgresException e) {
+            open.release(name);
+            throw e;
+        }
+    }
+
     void rollBackTo(String name) {
         Block open = requireBlock("ROLLBACK TO SAVEPOINT");
         Block.Savepoint savepoint = open.release(name);
@@ -269,8 +288,19 @@ public final class Session implements AutoCloseable {
         } finally {
             ending.keepFirstRows(0);
             variables = committed ? ending.lasting : ending.before;
+            countState(Math.min(stateBytes, weightWith(variables)));
             closeCursors(committed);
         }
+    }
+
+    private long weightWith(Variables current) {
+        return current.weightBeyond(null) + (block == null ? 0 : block.weightBytes());
+    }
+
+    /** It fails only if they have grown. */
+    private void countState(long bytes) {
+        stateMemory.resize(Math.max(0, bytes - FREE_STATE_BYTES));
+        stateBytes = bytes;
     }
 
     private void closeCursors(boolean committed) {

@@ -54,6 +54,10 @@ final class Variables {
     private static final String ISOLATION = "transaction_isolation";
     private static final String TOKEN_GAPS = ", \t\n\r\f\013";
     private static final int MAX_FREE_CHARS = 1_024;
+    private static final int ENTRY_BYTES = 64;
+
+    /** Tokens are kept as text, and also taken apart. */
+    private static final int BYTES_PER_CHAR = 16;
 
     /** {@code check} gives the value to keep, or fails. */
     private record Variable(String initial, UnaryOperator<String> check) {}
@@ -142,6 +146,18 @@ final class Variables {
         Map<String, String> modes = new HashMap<>(changed);
         modes.keySet().retainAll(List.of(READ_ONLY, ISOLATION));
         return new Variables(initial, modes, this);
+    }
+
+    /** The heap that it takes beyond what it shares with the others, if they are kept too. */
+    @SuppressWarnings("ReferenceEquality") // Equal texts may be copies.
+    long weightBeyond(@Nullable Variables others) {
+        long bytes = 0;
+        for (Map.Entry<String, String> value : changed.entrySet()) {
+            boolean isShared = others != null && value.getValue() == others.changed.get(value.getKey());
+            bytes += ENTRY_BYTES
+                    + (isShared ? 0 : (long) BYTES_PER_CHAR * value.getValue().length());
+        }
+        return bytes;
     }
 
     /** Whether at most Tidewater's own settings differ, of which drivers are never told. */
