@@ -312,6 +312,29 @@ class DerivedLifecycleTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsWhenTheStoreLosesItsManifest(boolean goesBack) {
+        start(List.of(PER_MINUTE), List.of());
+        write(6, 100);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
+        Deadline deadline = Deadline.afterMillis(60_000);
+        String key = "derived/7/%x/manifest".formatted(ViewKind.storageId(PER_MINUTE));
+        byte[] earlier = cluster.store.get(key, deadline).orElseThrow().bytes();
+        write(6, 100);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
+
+        if (goesBack) {
+            cluster.store.put(key, earlier, deadline);
+        } else {
+            cluster.store.delete(List.of(key), deadline);
+        }
+        write(6, 100);
+
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+    }
+
     @Test
     void retentionRebuildsAViewWithoutATimeKeyAndThenExpiresItsPieces() {
         start(List.of(PER_FEEDER), List.of());

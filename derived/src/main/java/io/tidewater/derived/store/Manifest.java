@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The saved pieces of one stage. Each change returns a new manifest, or this one if it does not apply, so a change whose
  * outcome is unknown can simply be made again.
  *
- * @param version rises with each change, and is 0 before the first
+ * @param version rises with each change, and is 0 before the first. It starts from the time, so that a manifest
+ *     which is made after one was lost never has a version that some node knows
  * @param boundary by partition: the pieces cover each row up to it once, and none beyond. It never passes the table's
  *     durable boundary, so the pieces stay true through a restore
  * @param floorMicros rows below this retention floor may be missing
@@ -83,6 +84,11 @@ public record Manifest(
     /** Starts from nothing if this piece is needed: its ranges were recorded in the piece alone. */
     Manifest lose(String key) {
         return keys().contains(key) ? next(new long[boundary.length], floorMicros, oldestAdmitted, List.of()) : this;
+    }
+
+    /** Starts from nothing at a later version, which every node takes in place of the one that it knows. */
+    Manifest anew(long laterVersion) {
+        return new Manifest(FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of());
     }
 
     private boolean admits(@Nullable Entry piece) {

@@ -20,6 +20,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and changes one stage's manifest in the store. Edits go to the table's committer, which makes one conditional PUT
@@ -39,6 +41,7 @@ public final class Manifests implements AutoCloseable {
                     601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class)
             .withDetours();
 
+    private static final Logger LOG = LoggerFactory.getLogger(Manifests.class);
     private static final long COMMIT_MILLIS = 20_000;
     private static final long LOAD_MILLIS = 2_000;
     private static final long MAX_READ_MILLIS = 120_000;
@@ -147,8 +150,10 @@ public final class Manifests implements AutoCloseable {
         waiting.drainTo(batch);
         if (!batch.isEmpty()) {
             try {
+                long knownVersion =
+                        batch.stream().mapToLong(one -> one.commit.knownVersion).reduce(log.version(), Math::max);
                 committed.accept(log.learn(
-                        write(batch.stream().map(one -> one.commit.edit).toList())));
+                        write(batch.stream().map(one -> one.commit.edit).toList(), knownVersion)));
                 batch.forEach(one -> one.outcome.complete(log.since(one.commit.knownVersion)));
             } catch (RuntimeException e) {
                 batch.forEach(one -> one.outcome.completeExceptionally(e));
@@ -157,13 +162,18 @@ public final class Manifests implements AutoCloseable {
         return Task.SLEEP;
     }
 
-    private ManifestLog.News write(List<Edit> edits) {
+    /** @param knownVersion one that the store has had. If it now has an earlier one or none, the pieces are made again */
+    private ManifestLog.News write(List<Edit> edits, long knownVersion) {
         Deadline deadline = Deadline.afterMillis(COMMIT_MILLIS);
         while (!deadline.hasPassed()) {
             Stored remembered = written;
             written = null;
             Stored current = remembered == null ? read(deadline) : remembered;
-            Manifest edited = current.manifest;
+            boolean isLost = current.manifest.version() < knownVersion;
+            Manifest base = isLost || current.etag == null
+                    ? current.manifest.anew(Math.max(knownVersion + 1, System.currentTimeMillis()))
+                    : current.manifest;
+            Manifest edited = base;
             List<Edit> applied = new ArrayList<>();
             for (Edit edit : edits) {
                 Manifest next = edit.applyTo(edited);
@@ -172,11 +182,14 @@ public final class Manifests implements AutoCloseable {
                 }
                 edited = next;
             }
-            ManifestLog.News news = new ManifestLog.News(current.manifest, current.manifest.version(), applied);
-            if (!applied.isEmpty()) {
+            ManifestLog.News news = new ManifestLog.News(base, base.version(), applied);
+            if (!applied.isEmpty() || base.version() != current.manifest.version()) {
                 Optional<String> etag = store.putIf(id.manifestKey(), Records.toBytes(edited), current.etag, deadline);
                 if (etag.isPresent()) {
                     written = new Stored(edited, etag.get());
+                    if (isLost) {
+                        LOG.warn("The store has lost {}, so its pieces are made again", id.manifestKey());
+                    }
                     return news;
                 }
             } else if (remembered == null) {
