@@ -292,13 +292,7 @@ public final class RowFilter {
     /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
     public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
         selectAll(rowCount);
-        Columns<E> source = Columns.of(
-                (fieldId, into) -> {
-                    rows.load(fieldId, into);
-                    loadedFieldId = fieldId;
-                    requireFit(into, rows, only);
-                },
-                values);
+        Columns<E> source = fitting(rows, only);
         int count = narrow(source, selected, rowCount);
         if (count > 0 && removal != null) {
             count = keepRetained(removal, source, rows, count);
@@ -312,8 +306,18 @@ public final class RowFilter {
             count = contest.narrow(source.load(contest.top().by()), selected, count);
         }
         if (count > 0) {
-            take(source, count);
+            takeInParts(source, rows, only, count);
         }
+    }
+
+    private <E extends Exception> Columns<E> fitting(Columns.Loader<E> rows, @Nullable Positions only) {
+        return Columns.of(
+                (fieldId, into) -> {
+                    rows.load(fieldId, into);
+                    loadedFieldId = fieldId;
+                    requireFit(into, rows, only);
+                },
+                values);
     }
 
     /** A merged page may also hold rows that are later than the cut, and wider than its types. No other row may be. */
@@ -347,7 +351,8 @@ public final class RowFilter {
     }
 
     /** Takes the selected rows a part at a time, since a page's nulls and repeated text can be far larger once they are packed. */
-    private <E extends Exception> void take(Columns<E> source, int count) throws E {
+    private <E extends Exception> void takeInParts(
+            Columns<E> source, Columns.Loader<E> rows, @Nullable Positions only, int count) throws E {
         long[] textBytes = groups == null ? textBytesBefore(source, count) : new long[0];
         long rowBytes = groups != null ? groups.bytesPerGroup() : fixedRowBytes();
         int mostRows = Math.clamp(STEP_BYTES / rowBytes, 1, count);
@@ -356,7 +361,15 @@ public final class RowFilter {
             while (textBytes.length > 0 && to > from + 1 && textBytes[to] - textBytes[from] > STEP_BYTES) {
                 to = (from + to) >>> 1;
             }
-            take(source, to - from == count ? selected : Arrays.copyOfRange(selected, from, to), to - from);
+            if (to - from == count) {
+                take(source, selected, count);
+            } else {
+                Columns.Part<E> part = rows.around(selected[from], selected[to - 1] + 1);
+                int[] inPart = Arrays.stream(selected, from, to)
+                        .map(row -> row - part.firstRow())
+                        .toArray();
+                take(part.rows().equals(rows) ? source : fitting(part.rows(), only), inPart, inPart.length);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.Columns;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.FileCache.Piece;
@@ -93,7 +94,7 @@ public final class FileRead {
     private void read(PageRun run, PageDecoder decoder) throws IOException {
         Column named = filter.namedColumn();
         if (named == null) {
-            filter.add(run.rowCount(), (fieldId, into) -> decoder.read(run, fieldId, into), only);
+            filter.add(run.rowCount(), new Rows(run, decoder, 0, run.rowCount(), 0, null), only);
             return;
         }
         Values keys = decoder.searched.reset(named.type());
@@ -104,16 +105,31 @@ public final class FileRead {
         }
         int fromRow = run.startAtOrBefore(first);
         int toRow = filter.nextNamed(keys, keys.size - 1, -1) + 1;
-        filter.add(
-                toRow - fromRow,
-                (fieldId, into) -> {
-                    if (fieldId == named.fieldId() && into.type.equals(keys.type)) {
-                        into.add(keys, fromRow, toRow);
-                    } else {
-                        decoder.read(run, fromRow, toRow, fieldId, into);
-                    }
-                },
-                only);
+        filter.add(toRow - fromRow, new Rows(run, decoder, fromRow, toRow, named.fieldId(), keys), only);
+    }
+
+    /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded. */
+    private record Rows(
+            PageRun run,
+            PageDecoder decoder,
+            int from,
+            int to,
+            int keyFieldId,
+            @Nullable Values keys) implements Columns.Loader<IOException> {
+        @Override
+        public void load(int fieldId, Values into) throws IOException {
+            if (keys != null && fieldId == keyFieldId && into.type.equals(keys.type)) {
+                into.add(keys, from, to);
+            } else {
+                decoder.read(run, from, to, fieldId, into);
+            }
+        }
+
+        @Override
+        public Columns.Part<IOException> around(int fromRow, int toRow) {
+            int start = run.startAtOrBefore(from + fromRow);
+            return new Columns.Part<>(start - from, new Rows(run, decoder, start, from + toRow, keyFieldId, keys));
+        }
     }
 
     private void addPages(PageRun group, List<PageRun> found) {

@@ -7,7 +7,15 @@ public interface Columns<E extends Exception> {
     /** Rows whose columns can be loaded one at a time. */
     interface Loader<E extends Exception> {
         void load(int fieldId, Values into) throws E;
+
+        /** At least these rows, and as few others as it can. */
+        default Part<E> around(int fromRow, int toRow) {
+            return new Part<>(0, this);
+        }
     }
+
+    /** @param firstRow the number that its first row has in the whole */
+    record Part<E extends Exception>(int firstRow, Loader<E> rows) {}
 
     /** The result may be overwritten by the next call. */
     Values load(Column column) throws E;

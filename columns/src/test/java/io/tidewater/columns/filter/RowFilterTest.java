@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Columns;
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
@@ -16,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -113,6 +115,30 @@ class RowFilterTest {
 
         assertThat(out).allMatch(batch -> batch.sizeBytes() < SMALL_BYTES);
         assertThat(out.stream().mapToInt(ColumnBatch::rowCount).sum()).isEqualTo(2_000);
+    }
+
+    @Test
+    void eachPartOfWideRowsLoadsOnlyItsOwn() {
+        List<Column> wide = IntStream.range(3, 203)
+                .mapToObj(fieldId -> new Column(fieldId, "c" + fieldId, ColumnType.BIGINT, true))
+                .toList();
+        LongAdder loaded = new LongAdder();
+        record Nulls(int count, LongAdder loaded) implements Columns.Loader<RuntimeException> {
+            @Override
+            public void load(int fieldId, Values into) {
+                into.addNulls(count);
+                loaded.add(count);
+            }
+
+            @Override
+            public Columns.Part<RuntimeException> around(int fromRow, int toRow) {
+                return new Columns.Part<>(fromRow, new Nulls(toRow - fromRow, loaded));
+            }
+        }
+
+        filterOf(wide).add(5_000, new Nulls(5_000, loaded), null);
+
+        assertThat(loaded.sum()).isEqualTo(5_000L * wide.size());
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.tidewater.derived.search;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexKind implements PieceKind {
     private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20, 8_192, 64);
+
+    /** History is cut into steps by its rows, which may be far larger than those before. A step that passes this is cut again. */
+    private static final long MAX_PIECE_BYTES = LIMITS.fullBytes() * 5 / 4;
 
     /** Only a single row makes a larger step, and packing it takes {@link #COPIES} of it. */
     private static final long STEP_BYTES = 1 << 20;
@@ -115,6 +120,9 @@ public final class IndexKind implements PieceKind {
                         .formatted(columns.get(textIndex).name());
                 try (BatchStream stream = engine.run(new Statement(sql, List.of(), Map.of("raw", rows)), deadline)) {
                     for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
+                        if (out.sizeBytes() > MAX_PIECE_BYTES) {
+                            throw new TidewaterException(ErrorCode.TOO_LARGE, "These rows are too many for one piece");
+                        }
                         out.addInOrder(batch);
                         split.add(batch.column(textIndex));
                     }

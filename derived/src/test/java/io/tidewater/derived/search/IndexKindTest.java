@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -16,6 +18,8 @@ import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.Selection;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
@@ -28,6 +32,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -105,6 +110,30 @@ class IndexKindTest {
             String search = String.join("~ OR ", words) + "~";
             assertThat(Allocations.bytesOf(() -> assertThat(find(piece, search)).containsExactly(1)))
                     .isLessThan(64 << 20);
+        }
+    }
+
+    /** In the log and in files its nulls take next to nothing. A catch-up answers this error with shorter steps. */
+    @Test
+    void aTallSparseStepOfHistoryIsRefusedBeforeItsPieceIsHuge() throws IOException {
+        List<Column> columns = Stream.concat(
+                        Stream.of(NOTE),
+                        IntStream.range(4, 504).mapToObj(id -> new Column(id, "c" + id, ColumnType.UUID, true)))
+                .toList();
+        TableDefinition table = new TableDefinition(
+                1, "t", 1, 1, List.of(new Schema(1, columns, 503)), 0, 0, 0, List.of(), List.of(INDEX));
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                DuckEngine engine = new DuckEngine(node.context());
+                PieceWriter out = writer(table)) {
+            String[] texts = new String[25_000];
+            Arrays.fill(texts, "oil");
+            Input files = new Input.TableRows(
+                    kind.inputColumns(table), hot(notes(texts)), List.of(new Input.Files(List.of(), null)));
+
+            assertThatThrownBy(
+                            () -> IndexKind.bind(INDEX, engine, memory).kind().build(files, table, out, deadline))
+                    .isInstanceOfSatisfying(
+                            TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
         }
     }
 

@@ -249,6 +249,31 @@ class TableFilesTest {
         assertThat(found).isPositive();
     }
 
+    /** Columns that the file lacks make the rows wide, so they are taken in many parts. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void eachPartOfWideRowsIsDecodedFromItsOwnPlace(int seed, boolean byKey) throws IOException {
+        List<HotBatch> hot = SampleRows.batches(SampleRows.random(seed), NEW, 0, 6_000, 3);
+        List<Column> wide = new ArrayList<>(ALL);
+        IntStream.range(100, 300).forEach(fieldId -> wide.add(new Column(fieldId, "c" + fieldId, UUID, true)));
+        List<ColumnFilter> filters =
+                byKey ? List.of(new ColumnFilter(3, null, null, List.of(SampleRows.value(BIGINT, 1)))) : List.of();
+        List<ColumnBatch> ofFile = new ArrayList<>();
+        List<ColumnBatch> ofHot = new ArrayList<>();
+        RowFilter fromFile = new RowFilter(wide, filters, wide, ofFile::add);
+        RowFilter fromHot = new RowFilter(wide, filters, wide, ofHot::add);
+        try (FileSource file =
+                new FileSource(seal(SampleRows.table(1, 4, 3, OLD, NEW), hot).path())) {
+            new FileRead(file, Footer.read(file), fromFile, null).run(() -> {});
+        }
+        fromHot.addAll(hot, () -> {});
+        fromFile.flush();
+        fromHot.flush();
+
+        assertThat(ofFile).hasSizeGreaterThan(2);
+        assertThat(spelled(ofFile)).isEqualTo(spelled(ofHot));
+    }
+
     private static List<String> spelled(List<ColumnBatch> batches) {
         return Results.rowsOf(batches).stream()
                 .map(row -> Arrays.deepToString(row.toArray()))
