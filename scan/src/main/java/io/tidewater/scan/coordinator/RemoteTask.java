@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,17 @@ import org.jspecify.annotations.Nullable;
 final class RemoteTask {
     private static final long CANCEL_MILLIS = 10_000;
 
+    private record Run(long number, boolean isOnePage) {}
+
     private final Peers peers;
     private final String node;
     private final Task task;
     private final Deadline deadline;
     private final long startNanos = System.nanoTime();
-    private final CompletableFuture<Started> started = new CompletableFuture<>();
+    private final CompletableFuture<Run> started = new CompletableFuture<>();
+
+    /** A scan keeps its tasks while it waits for its reader, so they keep no page that has been passed on. */
+    private final AtomicReference<@Nullable Page> firstPage = new AtomicReference<>();
 
     // Guarded by this.
     private boolean sent;
@@ -73,8 +79,7 @@ final class RemoteTask {
     /** Whether it has failed or given all its rows at once, so that {@link #read} will not wait for its node. */
     boolean isOver() {
         return started.isDone()
-                && (started.isCompletedExceptionally()
-                        || started.resultNow().first().end() != null);
+                && (started.isCompletedExceptionally() || started.resultNow().isOnePage());
     }
 
     /** Starts it unless that has been done, and blocks until the last page has been passed on. */
@@ -82,15 +87,16 @@ final class RemoteTask {
         if (isUnsent()) {
             startTogether(List.of(this));
         }
-        Started run = deadline.await(started);
-        Page page = run.first();
+        Run run = deadline.await(started);
+        Page page = Objects.requireNonNull(firstPage.getAndSet(null));
         while (true) {
             // The worker fills the next page while this one is passed on, so there is no need to ask ahead.
             pages.accept(page);
             if (page.end() != null) {
                 return page.end();
             }
-            page = deadline.await(next(new RunId(task.id(), run.runNumber())));
+            page = deadline.await(next(new RunId(task.id(), run.number())));
+            forgetAwaited();
         }
     }
 
@@ -114,7 +120,8 @@ final class RemoteTask {
         }
         answer.whenComplete((run, cause) -> {
             if (cause == null) {
-                started.complete(run);
+                firstPage.set(run.first());
+                started.complete(new Run(run.runNumber(), run.first().end() != null));
             } else {
                 started.completeExceptionally(cause);
             }
@@ -128,6 +135,10 @@ final class RemoteTask {
         awaited = peers.call(node, ScanProtocol.NEXT, run, Math.max(1, deadline.remainingMillis()))
                 .copy();
         return awaited;
+    }
+
+    private synchronized void forgetAwaited() {
+        awaited = null;
     }
 
     private synchronized void fail(TidewaterException cause) {
