@@ -98,8 +98,8 @@ public final class CheckOptions {
             paramLabel = "KIND",
             split = ",",
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                    + " minority-cut, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks, paused-survivors,"
-                    + " stopped-survivors, disk-from-before-restore,"
+                    + " minority-cut, late-news, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks,"
+                    + " running-survivors, paused-survivors, stopped-survivors, disk-from-before-restore,"
                     + " all-disks-from-before-restore, second-cluster, stutter, kill-engine, drain, replace and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
@@ -172,7 +172,7 @@ public final class CheckOptions {
         return switch (kind) {
             case DRAIN -> nodes > REPLICAS;
             case MINORITY_CUT -> nodes >= 5;
-            case REPLACE, PAUSED_SURVIVORS, STOPPED_SURVIVORS -> nodes > voters;
+            case REPLACE, RUNNING_SURVIVORS, PAUSED_SURVIVORS, STOPPED_SURVIVORS -> nodes > voters;
             default -> true;
         };
     }

@@ -27,6 +27,11 @@ class CheckTest {
             "http namedread ok",
             "http resend ok",
             "http agedread ok",
+            "http gaugeread cut_and_token ok",
+            "http gaugeread search ok",
+            "http gaugeread view ok",
+            "http heldstatus not_written",
+            "http heldwrite FENCED",
             "http keyuse revoke ok",
             "native increment replicated ok",
             "native increment durable ok",
@@ -63,7 +68,7 @@ class CheckTest {
         for (String via : List.of("http", "native", "postgres", "iceberg")) {
             assertThat(run.out()).containsPattern(via + " read table .*ok=");
         }
-        for (String call : List.of("namedread", "resend", "agedread", "keyuse revoke")) {
+        for (String call : List.of("namedread", "resend", "agedread", "keyuse revoke", "gaugeread view", "heldread")) {
             assertThat(run.out()).containsPattern("http " + call + " .*ok=");
         }
 

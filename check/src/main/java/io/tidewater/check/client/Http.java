@@ -3,6 +3,7 @@ package io.tidewater.check.client;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -38,7 +39,8 @@ public final class Http implements Sql, AutoCloseable {
     public static final long SLACK_MILLIS = 1_000;
 
     private static final int CLIENTS = 7;
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON =
+            new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     /** @param body the answer or, if the call failed, its {@code error} object */
     public record Reply(Call call, JsonNode body) {}
@@ -127,7 +129,7 @@ public final class Http implements Sql, AutoCloseable {
                 "after",
                 Stream.ofNullable(question.after()).toList(),
                 "at",
-                Stream.ofNullable(question.at()).toList()));
+                question.atTokens()));
         if (question.since() != null) {
             arguments.put("since", List.of(question.since()));
         }

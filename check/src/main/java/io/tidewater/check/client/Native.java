@@ -49,7 +49,9 @@ public final class Native implements Sql, AutoCloseable {
     public Answer ask(String node, Question question) {
         Query query = Query.of(question.sql(), question.parameters().toArray());
         query = question.after() == null ? query : query.after(Token.parse(question.after()));
-        query = question.at() == null ? query : query.at(Token.parse(question.at()));
+        query = question.at() == null
+                ? query
+                : query.at(question.atTokens().stream().map(Token::parse).toArray(Token[]::new));
         query = question.since() == null ? query : query.since(Token.parse(question.since()));
         query = question.follow() == null
                 ? query

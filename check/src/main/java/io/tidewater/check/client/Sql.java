@@ -15,6 +15,7 @@ public interface Sql {
 
     /**
      * @param parameters the values of $1, $2 and so on, each of which comes once and in order
+     * @param at one token, or several with {@link #TOKEN_SEPARATOR} between them
      * @param staleOk has no effect on an interface that lacks it
      * @param follow not for PostgreSQL
      */
@@ -26,6 +27,8 @@ public interface Sql {
             boolean staleOk,
             @Nullable String since,
             @Nullable Level follow) {
+        public static final String TOKEN_SEPARATOR = ",";
+
         public Question(
                 String sql, List<Object> parameters, @Nullable String after, @Nullable String at, boolean staleOk) {
             this(sql, parameters, after, at, staleOk, null, null);
@@ -33,6 +36,10 @@ public interface Sql {
 
         public Question(String sql, @Nullable String after, @Nullable String at, boolean staleOk) {
             this(sql, List.of(), after, at, staleOk);
+        }
+
+        List<String> atTokens() {
+            return at == null ? List.of() : List.of(at.split(TOKEN_SEPARATOR, -1));
         }
 
         public static Question of(String sql) {

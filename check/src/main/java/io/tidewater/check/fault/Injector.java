@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Carries out single faults, and undoes all that are in force. Each is recorded before it takes effect. */
 public final class Injector {
     private static final int STUTTERS = 20;
+    private static final int DELAYS = 16;
     private static final int ENGINE_KILLS = 3;
+    private static final long HEALTH_MILLIS = 1_000;
     private static final long STORE_CALL_MILLIS = 10_000;
     private static final List<Duration> CLOCK_JUMPS = List.of(
             Duration.ofMinutes(1),
@@ -93,8 +95,10 @@ public final class Injector {
                 return cut(kind, node, random);
             }
             case MINORITY_CUT -> cutOffTwo(random);
+            case LATE_NEWS -> delayNews(random);
             case CLOCK_JUMP -> jumpClocks(random);
-            case PAUSED_SURVIVORS,
+            case RUNNING_SURVIVORS,
+                    PAUSED_SURVIVORS,
                     STOPPED_SURVIVORS,
                     DISK_FROM_BEFORE_RESTORE,
                     ALL_DISKS_FROM_BEFORE_RESTORE,
@@ -228,6 +232,25 @@ public final class Injector {
             }
             if (fromStore) {
                 cuts.dropConnections(node, Testbed.STORE);
+            }
+        }
+    }
+
+    /** One node after another misses what the controller sends, mostly too briefly to lose its leaderships. This heals all cuts. */
+    private void delayNews(SplittableRandom random) throws IOException {
+        Network cuts = Objects.requireNonNull(network);
+        announce(FaultKind.LATE_NEWS, "one node after another");
+        for (int delay = 0; delay < DELAYS; delay++) {
+            String node = testbed.nodes().get(random.nextInt(testbed.nodes().size()));
+            String controller = http.get(node, "/health", HEALTH_MILLIS)
+                    .body()
+                    .path("controller")
+                    .asText();
+            if (testbed.nodes().contains(controller) && !controller.equals(node)) {
+                cuts.dropConnections(controller, node);
+                Pause.millis(random.nextLong(400, random.nextInt(4) == 0 ? 3_000 : 900));
+                cuts.heal();
+                Pause.millis(random.nextLong(600));
             }
         }
     }

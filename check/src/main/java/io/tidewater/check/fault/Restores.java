@@ -26,6 +26,7 @@ public final class Restores {
 
     private final Testbed testbed;
     private final List<String> voters;
+    private final List<String> others;
     private final History history;
     private final Progress progress;
     private final Consumer<Event> events;
@@ -33,6 +34,7 @@ public final class Restores {
     public Restores(Testbed testbed, int voters, History history, Progress progress, Consumer<Event> events) {
         this.testbed = testbed;
         this.voters = testbed.nodes().subList(0, voters);
+        this.others = testbed.nodes().subList(voters, testbed.nodes().size());
         this.history = history;
         this.progress = progress;
         this.events = events;
@@ -40,6 +42,7 @@ public final class Restores {
 
     void play(FaultKind kind, String node, SplittableRandom random) throws IOException {
         switch (kind) {
+            case RUNNING_SURVIVORS -> outliveRunning(random);
             case PAUSED_SURVIVORS -> outlive(kind, others -> others.forEach(testbed::pause), testbed::resume);
             case STOPPED_SURVIVORS -> outlive(kind, testbed::kill, testbed::start);
             case DISK_FROM_BEFORE_RESTORE -> bringBackDisk(node, random);
@@ -51,13 +54,24 @@ public final class Restores {
 
     /** The voters lose their disks while the other nodes are away, and those come back once the restore is over. */
     private void outlive(FaultKind kind, Consumer<List<String>> sendAway, Consumer<String> bringBack) {
-        List<String> others =
-                testbed.nodes().subList(voters.size(), testbed.nodes().size());
         events.accept(new Event.Fault(kind.toString(), String.join(" ", others), true));
         sendAway.accept(others);
         restore(voters);
         events.accept(new Event.Fault("return", String.join(" ", others), true));
         others.forEach(bringBack);
+        dismiss(others);
+    }
+
+    /** The other nodes go on serving what they can without the voters, and are still running when those are back. */
+    private void outliveRunning(SplittableRandom random) {
+        events.accept(new Event.Fault(FaultKind.RUNNING_SURVIVORS.toString(), String.join(" ", others), true));
+        testbed.kill(voters);
+        voters.forEach(testbed::wipe);
+        Pause.millis(random.nextLong(3_000));
+        history.endEra(() -> {
+            voters.forEach(testbed::start);
+            progress.awaitRestore(voters);
+        });
         dismiss(others);
     }
 

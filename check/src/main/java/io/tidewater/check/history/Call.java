@@ -10,6 +10,7 @@ public record Call(
     public static final String NOT_FOUND = "NOT_FOUND";
     public static final String UNAUTHENTICATED = "UNAUTHENTICATED";
     public static final String FORBIDDEN = "FORBIDDEN";
+    public static final String FENCED = "FENCED";
     public static final String POSITION_LOST = "POSITION_LOST";
     public static final String CUT_EXPIRED = "CUT_EXPIRED";
 

@@ -242,12 +242,63 @@ public sealed interface Event {
             @Nullable Long only,
             List<Long> numbers) implements Exchange {}
 
+    /** @param level the one asked for, which is at least replicated */
+    record GaugeWrite(Call call, String table, Gauge gauge, Level level) implements Exchange {}
+
+    /**
+     * @param owed a row that the answer must have
+     * @param acrossRestore whether its token or cut is from an earlier era
+     */
+    record GaugeRead(
+            Call call, String table, Path path, @Nullable Gauge owed, boolean acrossRestore, List<Found> rows)
+            implements Exchange {
+        public enum Path {
+            /** By key, with the row's token. */
+            LOOKUP,
+            /** The same in a shape that no short path takes. */
+            TOKEN,
+            SCAN,
+            /** A scan with {@code stale_ok}. */
+            STALE,
+            VIEW,
+            SEARCH,
+            FOLLOW,
+            /** At a watermark's token. */
+            WATERMARK,
+            /** At a cut that had the row. */
+            CUT,
+            /** At an earlier cut and the row's token. */
+            CUT_AND_TOKEN;
+
+            /** Whether it owes an acknowledged row only if the answer's cut covers it. */
+            public boolean mayLag() {
+                return this == STALE || this == FOLLOW || this == WATERMARK;
+            }
+        }
+
+        /** @param values those that are not null, as they came */
+        public record Found(Gauge gauge, List<String> values) {}
+    }
+
+    /** The status call by which a holder got a producer ID. */
+    record Opened(Call call, String producer, long generation) implements Exchange {}
+
+    /** A holder's replicated write of a row that no other has. */
+    record HeldWrite(Call call, String producer, long number) implements Exchange {}
+
+    /** A holder's status call, about the sequence and generation of its own row. */
+    record HeldStatus(Call call, String producer, long number, boolean written, boolean namesIncarnation)
+            implements Exchange {}
+
+    /** The rows of all who have held the ID. */
+    record HeldRead(Call call, String producer, List<Long> numbers) implements Exchange {}
+
     /** A second cluster, started empty on the bucket of the running one, began to serve. */
     record Usurped(String node) implements Event {}
 
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 4;
+        public static final int FORMAT = 5;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */

@@ -72,7 +72,8 @@ public final class History implements AutoCloseable {
         });
     }
 
-    private <T> T during(int expectedEra, Supplier<T> work) {
+    /** The same for those with a result. */
+    public <T> T during(int expectedEra, Supplier<T> work) {
         eraLock.readLock().lock();
         try {
             if (era != expectedEra) {
@@ -114,10 +115,16 @@ public final class History implements AutoCloseable {
 
     /** Call it while every node is dead or paused. It waits for the exchanges that are under way. */
     public void endEra() {
+        endEra(() -> {});
+    }
+
+    /** The same while some nodes serve. No exchange is made until the restore has put an end to that. */
+    public void endEra(Runnable restore) {
         eraLock.writeLock().lock();
         try {
             record(new Event.AllDisksLost());
             era = era() + 1;
+            restore.run();
         } finally {
             eraLock.writeLock().unlock();
         }

@@ -13,6 +13,7 @@ public final class Labels {
                     case Event.Lookup lookup -> " " + lookup.selection().shape();
                     case Event.Increment read -> " " + (read.follow() == null ? read.source() : read.follow());
                     case Event.KeyUse use -> " " + use.action();
+                    case Event.GaugeRead read -> " " + (read.acrossRestore() ? "restored" : read.path());
                     default -> "";
                 };
         return (exchange.call().via() + " " + kind).toLowerCase(Locale.ROOT);
@@ -28,6 +29,7 @@ public final class Labels {
             case Event.Write write
             when write.reached() != null -> write.reached().text();
             case Event.Status status -> status.written() == null ? "not_written" : "written";
+            case Event.HeldStatus status -> status.written() ? "written" : "not_written";
             case Event.Read read when !read.behind().isEmpty() -> "stale";
             case Event.Increment read when read.digests().isEmpty() -> "empty";
             default -> "ok";

@@ -15,6 +15,7 @@ public final class Schema {
     public static final List<String> STAGES =
             List.of("accepted", "replicated", "queryable", "durable", "view:totals", "index:notes");
 
+    static final String HELD = "held";
     static final String RECENT = "recent";
     static final Duration RETENTION = Duration.ofSeconds(8);
     /** One row, with the table's {@code Span} and then the view's. */
@@ -38,6 +39,7 @@ public final class Schema {
                 CREATE MATERIALIZED VIEW by_minute AS SELECT meter, date_trunc('minute', ts) AS minute,
                   count(*) AS n, sum(amount) AS total, max(amount) AS most FROM facts GROUP BY 1, 2""",
                 "CREATE SEARCH INDEX notes ON facts (note)",
+                "CREATE TABLE held (producer TEXT, n BIGINT) WITH (partitions = 3)",
                 """
                 CREATE TABLE recent (n BIGINT NOT NULL, ts TIMESTAMPTZ NOT NULL)
                   WITH (partitions = 1, time = 'ts', key = 'n', retention = '%d seconds')""".formatted(RETENTION.toSeconds()),

@@ -168,7 +168,7 @@ final class Session {
             throw new CancellationException();
         } catch (ExecutionException e) {
             Pause.endIfInterrupted();
-            throw new IllegalStateException(e.getCause());
+            throw e.getCause() instanceof History.EraEnded ended ? ended : new IllegalStateException(e.getCause());
         }
     }
 

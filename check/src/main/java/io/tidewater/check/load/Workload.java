@@ -80,6 +80,9 @@ public final class Workload {
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
         observe(new Retainer(session, random.split())::step, RETAIN_GAP_MILLIS);
         observe(new Renamer(session, random.split())::step, RENAME_GAP_MILLIS);
+        observe(new Widener(session, random.split())::step, RETAIN_GAP_MILLIS);
+        observe(new Rivals(session, random.split())::step, FOLLOW_GAP_MILLIS);
+        session.nodes.forEach(node -> observe(new Witness(session, node, random.split())::step, RETAIN_GAP_MILLIS));
         SplittableRandom tidying = random.split();
         observe(() -> session.tidyUp(tidying), RETAIN_GAP_MILLIS);
         observe(new ViewDropper(session, random.split())::step, DEFINE_GAP_MILLIS);

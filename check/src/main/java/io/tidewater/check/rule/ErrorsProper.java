@@ -6,6 +6,8 @@ import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Exchange;
+import io.tidewater.check.history.Event.GaugeRead;
+import io.tidewater.check.history.Event.HeldWrite;
 import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.KeyUse;
 import io.tidewater.check.history.Event.NamedRead;
@@ -55,7 +57,7 @@ final class ErrorsProper implements Rule {
                 switch (write.purpose()) {
                     case IN_ORDER -> Set.of();
                     case PIPELINED -> Set.of("SEQUENCE_GAP");
-                    case FENCED -> Set.of("FENCED");
+                    case FENCED -> Set.of(Call.FENCED);
                     case IMPOSTOR -> Set.of("SEQUENCE_REUSED");
                 };
             case Definition definition
@@ -67,6 +69,8 @@ final class ErrorsProper implements Rule {
             case KeyUse use when use.action() == KeyUse.Action.READ -> Set.of(Call.UNAUTHENTICATED);
             case KeyUse use when use.action() == KeyUse.Action.TRESPASS -> Set.of(Call.UNAUTHENTICATED, Call.FORBIDDEN);
             case Increment read when read.since() != null -> Set.of(Call.POSITION_LOST);
+            case HeldWrite _ -> Set.of(Call.FENCED);
+            case GaugeRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

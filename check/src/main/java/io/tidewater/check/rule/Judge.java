@@ -32,6 +32,8 @@ public final class Judge {
             new WatermarksRise(),
             new StatusFinal(),
             new StatusRises(),
+            new HoldersApart(),
+            new ValuesKept(),
             new RefusalsAddNothing(),
             new DefinitionsKept(),
             new NamesFollowed(),

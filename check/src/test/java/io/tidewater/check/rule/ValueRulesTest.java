@@ -1,0 +1,89 @@
+package io.tidewater.check.rule;
+
+import static io.tidewater.check.rule.Stories.A;
+import static io.tidewater.check.rule.Stories.LOST;
+import static io.tidewater.check.rule.Stories.allows;
+import static io.tidewater.check.rule.Stories.catches;
+import static io.tidewater.check.rule.Story.error;
+
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Call.Failure;
+import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Event.GaugeRead;
+import io.tidewater.check.history.Gauge;
+import io.tidewater.check.history.Level;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** The rules for widened values, and for the holders of one producer ID. */
+class ValueRulesTest {
+    private static final Gauge WIDE = Gauge.of(1, 0, true);
+    private static final String EXACT = "1.23456794125E8";
+
+    @TestFactory
+    Stream<DynamicTest> values() {
+        return Stream.of(
+                allows("a value in any spelling", story -> read(story, null, false, EXACT)),
+                catches("ValuesKept", "a narrowed value", story -> read(story, null, false, "1.2345679E8")),
+                catches("ValuesKept", "a value that is no number", story -> read(story, null, false, "Infinity")),
+                catches("ValuesKept", "a row twice", story -> read(story, null, false, EXACT, EXACT)),
+                catches("ValuesKept", "a missing row", story -> read(story, null, false)),
+                catches("ValuesKept", "a lost token that is honoured", story -> read(story, null, true)),
+                catches("ErrorsProper", "a row lost with no restore", story -> read(story, LOST, false)),
+                allows("a replicated row lost in a restore", story -> read(write(story, Level.REPLICATED), LOST, true)),
+                catches(
+                        "ValuesKept",
+                        "a durable row lost in a restore",
+                        story -> read(write(story, Level.DURABLE), LOST, true)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> holders() {
+        Failure fenced = error(409, Call.FENCED, "not_written");
+        return Stream.of(
+                allows("a fenced row that stays out", story -> rows(send(status(story, false, true), fenced), 2L)),
+                catches("HoldersApart", "a shared generation", story -> open(open(story))),
+                catches("HoldersApart", "another's batch called written", story -> rows(status(story, true, true), 2L)),
+                catches("HoldersApart", "an acknowledgment without a row", story -> rows(send(story, null), 2L)),
+                catches("HoldersApart", "a row twice", story -> rows(send(story, null), 1L, 1L)),
+                catches("HoldersApart", "a fenced row that is there", story -> rows(status(story, false, true), 1L)),
+                catches("HoldersApart", "two verdicts", story -> status(status(story, false, true), true, true)),
+                catches(
+                        "HoldersApart",
+                        "a fenced row that is taken after a restore",
+                        story -> send(status(story, false, true).listed(A).restore(), null)),
+                allows(
+                        "the same from a holder that names no incarnation",
+                        story -> send(status(story, false, false).listed(A).restore(), null)));
+    }
+
+    private static Story write(Story story, Level level) {
+        return story.add(new Event.GaugeWrite(story.call(null), "gauges", WIDE, level));
+    }
+
+    private static Story read(Story story, Failure failure, boolean acrossRestore, String... values) {
+        List<GaugeRead.Found> rows = Stream.of(values)
+                .map(value -> new GaugeRead.Found(WIDE, List.of(value)))
+                .toList();
+        return story.add(
+                new GaugeRead(story.call(failure), "gauges", GaugeRead.Path.LOOKUP, WIDE, acrossRestore, rows));
+    }
+
+    private static Story open(Story story) {
+        return story.add(new Event.Opened(story.call(null), "p", 1));
+    }
+
+    private static Story send(Story story, Failure failure) {
+        return story.add(new Event.HeldWrite(story.call(failure), "p", 1));
+    }
+
+    private static Story status(Story story, boolean written, boolean namesIncarnation) {
+        return story.add(new Event.HeldStatus(story.call(null), "p", 1, written, namesIncarnation));
+    }
+
+    private static Story rows(Story story, Long... numbers) {
+        return story.add(new Event.HeldRead(story.call(null), "p", List.of(numbers)));
+    }
+}
