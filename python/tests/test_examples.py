@@ -54,7 +54,10 @@ def test_the_http_guide(run, client):
     printed = run("bash", "-e", "-c", "".join(blocks("docs/http.md", "sh")))
 
     assert '"rows":1,"duplicate":false' in printed
-    assert re.search(r'\{"state":"not_written","fence":"\w+","next_sequence":1,"generation":1}', printed)
+    # The call waits only 2 s for the store. HttpApiTest shows that the fence then becomes durable.
+    assert re.search(
+        r'\{"state":"not_written","fence":"(durable|replicated)","next_sequence":1,"generation":1}', printed
+    )
     assert '"rows":[[1]]' in printed
 
 

@@ -240,12 +240,16 @@ class HttpApiTest {
                         .get("state")
                         .asText())
                 .isEqualTo("written");
+        Map<String, ?> question = Map.of("producer", "p", "sequence", 1, "generation", 0);
+        String durable = "{\"state\":\"not_written\",\"fence\":\"durable\",\"next_sequence\":1,\"generation\":1}";
+        // One call waits only 2 s for the store.
+        InProcessCluster.eventually(() -> {
+            String answer = cluster.post(0, path, question).ok().toString();
+            assertThat(answer).isIn(durable, durable.replace("durable", "replicated"));
+            return answer.equals(durable);
+        });
         for (int node = 0; node < InProcessCluster.NODES; node++) {
-            assertThat(cluster.post(node, path, Map.of("producer", "p", "sequence", 1, "generation", 0))
-                            .ok()
-                            .toString())
-                    .matches(
-                            "\\{\"state\":\"not_written\",\"fence\":\"(durable|replicated)\",\"next_sequence\":1,\"generation\":1}");
+            assertThat(cluster.post(node, path, question).ok()).hasToString(durable);
         }
         JsonNode late =
                 cluster.write(2, table, "producer=p&sequence=1", "{\"id\":2}").error(409, "FENCED");

@@ -84,7 +84,7 @@ class TripReadsTest {
         InProcessCluster.eventually(() -> {
             long readsBefore = counted("trip_reads_total");
             long tripsBefore = counted("trips_total");
-            List<CompletableFuture<QueryResult>> answers = IntStream.range(0, 60)
+            List<CompletableFuture<QueryResult>> answers = IntStream.range(0, 200)
                     .mapToObj(n -> client.queryAsync(read.apply(n)))
                     .toList();
             Token cut = answers.getLast().join().cut();
@@ -147,7 +147,7 @@ class TripReadsTest {
     private void compareUntilCarried(IntFunction<Query> read, Supplier<Token> write) {
         long before = counted("trip_reads_total");
         InProcessCluster.eventually(() -> {
-            for (int count = 0; count < InProcessCluster.NODES; count++) {
+            for (int count = 0; count < 4; count++) {
                 Token token = write.get();
                 Query query = read.apply(random.nextInt(KEYS));
                 QueryResult result = client.query(query);
@@ -155,7 +155,7 @@ class TripReadsTest {
                         .isTrue();
                 assertThat(rowsOf(result)).as(query.toString()).isEqualTo(rowsOf(client.query(query.at(result.cut()))));
             }
-            return counted("trip_reads_total") >= before + 2;
+            return counted("trip_reads_total") >= before + 8;
         });
     }
 

@@ -24,6 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,14 +46,16 @@ class StoreCredentialsTest {
     private String url;
     private volatile String issued = "first";
     private volatile String lastTokenRequest = "";
-    private volatile String lastSigner = "";
+    /** By the path of the request. */
+    private final Map<String, List<String>> signers = new ConcurrentHashMap<>();
 
     @BeforeEach
     void start() throws IOException {
         mock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         url = "http://127.0.0.1:" + mock.getAddress().getPort();
         mock.createContext("/tidewater", exchange -> {
-            lastSigner = signerOf(exchange);
+            signers.computeIfAbsent(exchange.getRequestURI().getPath(), _ -> new CopyOnWriteArrayList<>())
+                    .add(signerOf(exchange));
             reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
         });
         mock.createContext("/", exchange -> {
@@ -180,17 +185,21 @@ class StoreCredentialsTest {
         return new StoreClient(new Settings(values), new Metrics());
     }
 
-    /** A first call loads much of the SDK, which on a busy machine can outlast an attempt. */
+    /**
+     * Of the first request that arrives, so that no repeat can put it right. A call is repeated because a first one loads
+     * much of the SDK, which on a busy machine can outlast an attempt.
+     */
     private String signerOf(StoreClient client) {
+        String key = UUID.randomUUID().toString();
         Waiting.await("the store answers", () -> {
             try {
-                return client.store().get("any", Deadline.afterMillis(60_000)).isEmpty();
+                return client.store().get(key, Deadline.afterMillis(60_000)).isEmpty();
             } catch (TidewaterException e) {
                 assertThat(e).hasMessageContaining("did not answer in time");
                 return false;
             }
         });
-        return lastSigner;
+        return signers.get("/tidewater/" + key).getFirst();
     }
 
     private static String signerOf(HttpExchange exchange) {

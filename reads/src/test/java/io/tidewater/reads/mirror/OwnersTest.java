@@ -17,7 +17,7 @@ class OwnersTest {
     private static final Subject WHOLE = new Subject(7, 1, 0, null, List.of(), 0, -1, 0, 1);
 
     @Test
-    void whenAZoneOrANodeGoesOrComesEveryShardKeepsAnOwnerForTheNewOneToCopy() {
+    void whenAZoneOrANodeGoesOrComesEveryShardKeepsEachOwnerThatRunsAndHasTwoZones() {
         ClusterState healthy = cluster(300, _ -> false);
         int count = Owners.shardCount(healthy, WHOLE);
 
@@ -32,10 +32,14 @@ class OwnersTest {
                     node -> before.getFirst().equals("n" + node),
                     node -> before.getLast().equals("n" + node));
             for (IntPredicate down : losses) {
-                assertThat(Owners.of(cluster(300, down), subject))
-                        .hasSize(2)
-                        .containsAnyElementsOf(before)
-                        .noneMatch(owner -> down.test(Integer.parseInt(owner.substring(1))));
+                List<String> survivors = before.stream()
+                        .filter(owner -> !down.test(numberOf(owner)))
+                        .toList();
+                List<String> after = Owners.of(cluster(300, down), subject);
+
+                assertThat(survivors).isNotEmpty();
+                assertThat(after).hasSize(2).containsAll(survivors).noneMatch(owner -> down.test(numberOf(owner)));
+                assertThat(after.stream().map(owner -> numberOf(owner) % 3)).doesNotHaveDuplicates();
             }
         }
     }
@@ -49,6 +53,10 @@ class OwnersTest {
                     .hasSameSizeAs(before)
                     .doesNotContainAnyElementsOf(before);
         }
+    }
+
+    private static int numberOf(String node) {
+        return Integer.parseInt(node.substring(1));
     }
 
     static ClusterState cluster(int size, IntPredicate down) {
