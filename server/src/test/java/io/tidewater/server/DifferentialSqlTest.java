@@ -9,6 +9,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.server.sql.Answer;
 import io.tidewater.server.sql.GeneratedQuery;
 import io.tidewater.server.sql.Namesakes;
+import io.tidewater.server.sql.ParameterQueries;
 import io.tidewater.server.sql.PlainDuck;
 import io.tidewater.server.sql.QueryGenerator;
 import io.tidewater.server.sql.SampleTables;
@@ -130,6 +131,33 @@ class DifferentialSqlTest {
         assertThat(refusedByBoth).isLessThan(runs / 2);
     }
 
+    /** Between the rounds, the columns swap their types under the same statements. */
+    @Test
+    void parametersOfEveryTypeMeanTheirValuesOnEveryInterface() throws SQLException {
+        List<String> failures = new ArrayList<>();
+        int runs = 0;
+        try (Interfaces interfaces = new Interfaces(cluster, client)) {
+            for (int round = 0; round < 2; round++) {
+                for (String sql : ParameterQueries.definitions(FIRST_SEED + round)) {
+                    client.query(sql).close();
+                    plain.execute(sql.replaceFirst(" WITH \\(.*\\)$", ""));
+                }
+                for (long seed = FIRST_SEED;
+                        seed < FIRST_SEED + QUERIES && failures.size() < MAX_REPORTED;
+                        seed++, runs++) {
+                    ParameterQueries.Drawn query = new ParameterQueries(seed).draw();
+                    String where = "round %d, seed %d".formatted(round, seed);
+                    difference(query, interfaces)
+                            .ifPresent(found -> failures.add("%s: %s%n  %s %s by %s%n"
+                                    .formatted(where, found, query.sql(), query.parameters(), query.way())));
+                }
+            }
+        }
+        System.out.printf("%d queries with parameters, of which both refused %d%n", runs, refusedByBoth);
+        assertThat(String.join("", failures)).isEmpty();
+        assertThat(refusedByBoth).isLessThan(runs / 5);
+    }
+
     @Test
     void trickyQueriesGetThePlainAnswer() throws IOException, SQLException {
         List<String> failures = new ArrayList<>();
@@ -169,6 +197,29 @@ class DifferentialSqlTest {
             return rightly ? Optional.empty() : Optional.of(e.code() + ": " + e.getMessage());
         } finally {
             plain.execute("RESET search_path");
+        }
+    }
+
+    /** A statement may be refused if DuckDB refuses it with literals, even if it would take it with the values that they spell. */
+    private Optional<String> difference(ParameterQueries.Drawn query, Interfaces interfaces) {
+        Optional<String> expected = plainValue(query.withValues());
+        try {
+            String actual = interfaces.valueOf(query.sql(), query.parameters(), query.way());
+            String meant = expected.or(() -> plainValue(query.withLiterals())).orElse("a refusal");
+            return actual.equals(meant) ? Optional.empty() : Optional.of("%s, not %s".formatted(actual, meant));
+        } catch (TidewaterException | SQLException e) {
+            boolean rightly =
+                    expected.isEmpty() || plainValue(query.withLiterals()).isEmpty();
+            refusedByBoth += rightly ? 1 : 0;
+            return rightly ? Optional.empty() : Optional.of(e.toString());
+        }
+    }
+
+    private static Optional<String> plainValue(String sql) {
+        try {
+            return Optional.of(String.valueOf(plain.query(sql).rows().getFirst().getFirst()));
+        } catch (SQLException _) {
+            return Optional.empty();
         }
     }
 

@@ -62,6 +62,9 @@ class ParameterValuesTest {
                 "ts IN (SELECT x FROM (VALUES ($1), ($1)) v(x))",
                 "date_diff('minute', ts, $1) = 0",
                 "note = coalesce($1, 'x') AND note LIKE $1 AND contains(note, $1) AND list_contains([$1, $1], note)",
+                "ts = if(wh > 0, $1, '2020-01-01')",
+                "ts IN (SELECT x FROM unnest([$1, $1]) WITH ORDINALITY v(x))",
+                "ts IN (FROM generate_series(coalesce($1, $1)::TIMESTAMP, $1::TIMESTAMP, INTERVAL 1 HOUR))",
                 "ts = $1::TIMESTAMP - INTERVAL 0 HOUR",
                 "ts = (SELECT max(ts) FROM t WHERE ts <= $1 AND ts >= $1)"
             })
@@ -111,18 +114,24 @@ class ParameterValuesTest {
         }
     }
 
-    /** A known issue: 499.6 should not join with 500. */
     @Test
-    void expectedFailureOfAFractionThatASubqueryPassesToUsing() {
-        assertThat(rows("SELECT count(*) FROM t JOIN (SELECT $1 AS wh) USING (wh)", "499.6"))
-                .isEqualTo("[[1]]");
+    void aFractionThatASubqueryPassesToUsingIsNotRounded() {
+        String sql = "SELECT count(*) FROM t JOIN (SELECT $1 AS wh) USING (wh)";
+        assertThat(rows(sql, "499.6")).isEqualTo("[[0]]");
+        assertThat(rows(sql, "500.0")).isEqualTo("[[1]]");
     }
 
-    /** A known issue: noon in Berlin should not equal noon in UTC. */
     @Test
-    void expectedFailureOfATimeWithAZonesName() {
-        assertThat(rows("SELECT count(*) FROM t WHERE ts = $1", "2026-03-01 12:00:00 Europe/Berlin"))
-                .isEqualTo("[[1]]");
+    void aZonesNameHoldsAsAnOffsetDoes() {
+        String sql = "SELECT count(*) FROM t WHERE ts = $1";
+        assertThat(rows(sql, "2026-03-01 12:00:00 Europe/Berlin")).isEqualTo("[[0]]");
+        assertThat(rows(sql, "2026-03-01 13:00:00 Europe/Berlin")).isEqualTo("[[1]]");
+        assertThatThrownBy(() -> rows(sql, "2026-03-01 12:00:00 Europe/Bielefeld"))
+                .hasMessageContaining("Europe/Bielefeld");
+
+        rows("CREATE TABLE zoned (ts TIMESTAMP, note TEXT)");
+        rows("INSERT INTO zoned VALUES ($1, $1)", "2026-07-01 14:00 CET");
+        assertThat(rows("FROM zoned")).isEqualTo("[[2026-07-01T12:00, 2026-07-01 14:00 CET]]");
     }
 
     @Test
@@ -136,12 +145,37 @@ class ParameterValuesTest {
         }
     }
 
-    /** A known issue: the column becomes a number for one comparison, and the other then fails. It should count one row. */
     @Test
-    void expectedFailureOfAFractionThatASubqueryPassesOnAsTextAndAsANumber() {
-        assertThatThrownBy(() ->
-                        rows("WITH p AS (SELECT $1 a) SELECT count(*) FROM t, p WHERE a = '' OR price = a", "2.5"))
-                .hasMessageContaining("Could not convert");
+    void aValueMayBeComparedWithTheEmptyStringToo() {
+        for (String sql : List.of(
+                "SELECT count(*) FROM t WHERE $1 = '' OR %s = $1",
+                "WITH p AS (SELECT $1 a) SELECT count(*) FROM t, p WHERE a = '' OR %s = a",
+                "WITH p AS (SELECT $1 a) SELECT count(*) FROM t, p WHERE a <> '' AND %s = a")) {
+            assertThat(rows(sql.formatted("price"), "2.5")).as(sql).isEqualTo("[[1]]");
+            assertThat(rows(sql.formatted("price"), "2.46")).as(sql).isEqualTo("[[0]]");
+            assertThat(rows(sql.formatted("ts"), NOON_UTC)).as(sql).isEqualTo("[[1]]");
+        }
+    }
+
+    @Test
+    void aColumnThatIsBothTextAndAValueNeedsACastOnlyIfItWouldLoseSomething() {
+        String sql = "WITH p AS (SELECT $1 a) SELECT count(*) FROM t, p WHERE length(a) > 1 AND %s = a";
+        assertThat(rows(sql.formatted("price"), "2.50")).isEqualTo("[[1]]");
+        assertThat(rows(sql.formatted("tz"), NOON_UTC)).isEqualTo("[[1]]");
+        assertThatThrownBy(() -> rows(sql.formatted("price"), "2.46")).hasMessageContaining("$1::DOUBLE");
+        assertThatThrownBy(() -> rows(sql.formatted("ts"), NOON_UTC)).hasMessageContaining("$1::TIMESTAMPTZ");
+    }
+
+    /** With a binding for each, these would not end in time. */
+    @Test
+    void manyTimesAreSettledTogether() {
+        Object[] times = IntStream.range(0, 3_000).mapToObj(_ -> NOON_UTC).toArray();
+        String rows = IntStream.rangeClosed(1, times.length)
+                .mapToObj("(%1$d, $%1$d)"::formatted)
+                .collect(Collectors.joining(", "));
+
+        assertThat(rows("SELECT count(*) FROM t JOIN (VALUES " + rows + ") v(n, x) ON ts >= x AND ts <= x", times))
+                .isEqualTo("[[3000]]");
     }
 
     @Test
@@ -200,7 +234,7 @@ class ParameterValuesTest {
     }
 
     @Test
-    void aTimeIsInsertedByItsColumnsTypeAndRefusedWhereItsTypeIsOpen() {
+    void aTimeIsInsertedByItsColumnsTypeAndShownAsItCame() {
         rows("CREATE TABLE u (ts TIMESTAMP, note TEXT)");
         rows("INSERT INTO u SELECT $1, $1", NOON_UTC);
         rows("INSERT INTO u VALUES ($1, $1 || '')", NOON_UTC);
@@ -208,8 +242,7 @@ class ParameterValuesTest {
         assertThat(rows("SELECT ts, note, count(*) FROM u GROUP BY ALL"))
                 .isEqualTo("[[2026-03-01T12:00, %s, 2]]".formatted(NOON_UTC));
         assertThat(rows("SELECT $1", NOON_UTC)).isEqualTo("[[%s]]".formatted(NOON_UTC));
-        assertThatThrownBy(() -> rows("SELECT x::TIMESTAMP FROM (SELECT $1 AS x)", NOON_UTC))
-                .hasMessageContaining("$1::TIMESTAMPTZ");
+        assertThat(rows("SELECT x::TIMESTAMP FROM (SELECT $1 AS x)", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
     }
 
     @Test

@@ -31,6 +31,10 @@ public final class TextValues {
             "\\s*+(\\d{4,6})[-/ ](\\d\\d?)[-/ ](\\d\\d?)(?:T|\\s++)"
                     + "(\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(?:\\.(\\d{0,9})\\d*+)?)? ?([+-])(\\d\\d)(?::?(\\d\\d))?(?::?(\\d\\d))?\\s*+");
 
+    /** DuckDB takes any word after a time for its zone. */
+    private static final Pattern WITH_ZONE = Pattern.compile(
+            "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(?:T|\\s++)\\d\\d?:[\\d:.]++ (?!(?i:UTC|Z)\\s*+$)[A-Za-z][\\w/+:-]*+\\s*+");
+
     private static final int MAX_NUMBER_LENGTH = 1_000;
     private static final int MAX_QUOTED_LENGTH = 60;
 
@@ -85,10 +89,16 @@ public final class TextValues {
         };
     }
 
-    /** A parameter's value, marked if it is the text of a time with an offset that SQL would drop. */
+    /** A parameter's value, marked if it is the text of a time with an offset or a zone that SQL would drop. */
     public static @Nullable Object asParameter(@Nullable Object value) {
-        if (!(value instanceof String text) || text.endsWith("Z") || !hasSignAfterDate(text)) {
+        if (!(value instanceof String text)) {
             return value;
+        }
+        if (text.lastIndexOf(' ') > text.indexOf(':') && WITH_ZONE.matcher(text).matches()) {
+            return new TimeText(text, null);
+        }
+        if (text.endsWith("Z") || !hasSignAfterDate(text)) {
+            return text;
         }
         Matcher parts = WITH_OFFSET.matcher(text);
         if (!parts.matches()) {

@@ -1,13 +1,16 @@
 package io.tidewater.sql.plan;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,14 +37,14 @@ public final class Planner {
             Set<Long> smallTables,
             boolean pushesWork) {}
 
-    private record Use(ParsedSelect statement, Map<String, Source> sources, Object key) {}
+    private record Texts(ParsedSelect statement, Map<String, Source> sources, List<String> targets, String signature) {}
 
     private final Engine engine;
     private final Parser parser;
     private final Memo<String, ParsedSelect> statements = new Memo<>(CACHED_STATEMENTS);
     private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS, Plan::weight);
 
-    private final Memo<Use, String> typesOfUses = new Memo<>(CACHED_STATEMENTS);
+    private final Memo<Texts, Map<Integer, Reading>> readings = new Memo<>(CACHED_STATEMENTS);
 
     public Planner(Engine engine) {
         this.engine = engine;
@@ -91,20 +94,29 @@ public final class Planner {
                 : Optional.empty();
     }
 
-    /** See {@link TextUses}. */
+    /**
+     * See {@link TextUses}.
+     *
+     * @param targets the types that the result's columns are inserted as, or none if it is shown
+     */
     public ParsedSelect settleTexts(
             ParsedSelect statement,
             Map<String, Source> sources,
             List<@Nullable Object> given,
             Arguments arguments,
-            boolean shown,
+            List<String> targets,
             Deadline deadline) {
         boolean hasDates = TextParameters.hasDates(statement, sources.values());
         if (!TextParameters.areIn(given, hasDates)) {
             return statement;
         }
-        Probes probes = new Probes(statement, sources, deadline);
-        return statement.with(new TextUses(statement.query(), given, arguments, hasDates, probes).settle(shown));
+        TextUses uses = new TextUses(statement.query(), given, arguments, hasDates);
+        Supplier<Map<Integer, Reading>> settle = () -> uses.settle(new Binding(sources, deadline), targets);
+        String signature = statement.isRemembered() ? uses.signature() : null;
+        Map<Integer, Reading> found = signature != null && signature.length() <= MAX_CACHED_CHARS
+                ? readings.get(new Texts(statement, sources, targets, signature), deadline, settle)
+                : settle.get();
+        return found.isEmpty() ? statement : statement.with(uses.apply(found));
     }
 
     /** A statement's types, before its parameters have values. */
@@ -162,45 +174,42 @@ public final class Planner {
         return node;
     }
 
-    /** Binds variants of one statement. */
-    private final class Probes implements TextUses.Probes {
-        private final ParsedSelect statement;
+    /** Serves one statement's {@link TextUses}. */
+    private final class Binding implements TextUses.Binding {
         private final Map<String, Source> sources;
         private final Deadline deadline;
 
-        Probes(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
-            this.statement = statement;
+        Binding(Map<String, Source> sources, Deadline deadline) {
             this.sources = sources;
             this.deadline = deadline;
         }
 
         @Override
-        public String typeOfOpen(Object key, Supplier<Query> query) {
-            Supplier<String> type = () -> describe(query.get()).parameters().stream()
-                    .findFirst()
-                    .map(ResultColumn::sqlType)
-                    .orElse(ResultColumn.UNKNOWN_TYPE);
-            // A failure may be due to a value that the key leaves out, so it is not kept.
-            return Binder.unlessInvalid(
-                            () -> statement.isRemembered() && key.toString().length() <= MAX_CACHED_CHARS
-                                    ? typesOfUses.get(new Use(statement, sources, key), deadline, type)
-                                    : type.get())
-                    .orElse(ResultColumn.UNKNOWN_TYPE);
+        public Query withoutTables(Query query) {
+            Map<String, Source> exposed = new HashMap<>(sources);
+            Query declared = declare(query, exposed, new Binder(engine, 0, List.of(), deadline));
+            List<Query.Cte> ctes = new ArrayList<>();
+            exposed.forEach((name, source) -> ctes.add(stub(name, source.columns())));
+            ctes.addAll(declared.ctes());
+            return declared.withCtes(ctes);
         }
 
         @Override
-        public boolean binds(Query query) {
-            return Binder.unlessInvalid(() -> describe(query)).isPresent();
+        public Optional<JsonNode> planOf(String sql) {
+            return parser.bind(sql, deadline);
         }
 
         @Override
         public void requireBinds(Query query) {
-            describe(query);
+            Binder binder = new Binder(engine, 0, List.of(), deadline);
+            binder.describe(declare(query, new HashMap<>(sources), binder));
         }
 
-        private Engine.Description describe(Query query) {
-            Binder binder = new Binder(engine, 1, List.of(), deadline);
-            return binder.describe(declare(query, new HashMap<>(sources), binder));
+        private static Query.Cte stub(String name, List<ResultColumn> columns) {
+            List<Item> items = columns.stream()
+                    .map(column -> new Item(Expr.Cast.of(Expr.Literal.NULL, column.sqlType()), column.name()))
+                    .toList();
+            return new Query.Cte(name, List.of(), Query.of(Select.of(items, new Relation.None(), null)), false, "");
         }
     }
 }

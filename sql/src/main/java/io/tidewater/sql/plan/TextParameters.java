@@ -1,14 +1,15 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
-import io.tidewater.sql.tree.Operator;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +24,26 @@ public final class TextParameters {
         TIME,
         TIME_WITH_OFFSET,
         /** Beside a date, this is how drivers spell that date. */
-        MIDNIGHT_WITH_OFFSET;
+        MIDNIGHT_WITH_OFFSET
+    }
 
-        boolean hasOffset() {
-            return this == TIME_WITH_OFFSET || this == MIDNIGHT_WITH_OFFSET;
-        }
+    /** What stands in the place of a use. */
+    enum Reading {
+        AS_GIVEN,
+        /** The same time, spelled so that it needs no offset. */
+        IN_UTC,
+        /** A value of the type that keeps all of it. */
+        TYPED,
+        /** For the empty string that such a value is compared with, and which is less than any other text. */
+        LEAST_NUMBER,
+        LEAST_TIME
     }
 
     private static final int MAX_NUMBER_CHARS = 1_000;
     private static final Pattern FRACTION =
             Pattern.compile("\\s*+[-+]?(?=\\.?\\d)[\\d_]*+(\\.[\\d_]*+([eE][-+]?\\d{1,3})?|[eE][-+]?\\d{1,3})\\s*+");
     private static final Pattern PAST_MIDNIGHT = Pattern.compile(
-            "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(T|\\s++)(?=\\d\\d?:)[0:.]*+[1-9][\\d:.]*+ ?(Z|UTC|[-+][\\d:]++)?\\s*+");
+            "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(T|\\s++)(?=\\d\\d?:)[0:.]*+[1-9][\\d:.]*+ ?([-+][\\d:]++|[A-Za-z]\\S*+)?\\s*+");
 
     private TextParameters() {}
 
@@ -49,34 +58,6 @@ public final class TextParameters {
                 || sources.stream()
                         .flatMap(source -> source.columns().stream())
                         .anyMatch(column -> column.sqlType().equals("DATE"));
-    }
-
-    /** Whether the expression's value can be that of a parameter that is a time with an offset, as in {@code coalesce($1, $2)}. */
-    public static boolean passesOnOffset(Expr expr, List<@Nullable Object> given) {
-        if (expr instanceof Expr.Parameter(int number)) {
-            return number >= 1 && number <= given.size() && given.get(number - 1) instanceof TimeText;
-        }
-        List<Expr> operands = expr.children();
-        return IntStream.range(0, operands.size())
-                .anyMatch(index -> passesOn(expr, index) && passesOnOffset(operands.get(index), given));
-    }
-
-    /** Whether the expression gives this operand as its value, or as an element of that, without looking into it. */
-    static boolean passesOn(Expr expr, int operand) {
-        return switch (expr) {
-            case Expr.Operation(Operator operator, List<Expr> operands) ->
-                operator == Operator.COALESCE
-                        || operator == Operator.ARRAY
-                        || (operator == Operator.CASE && (operand % 2 == 1 || operand == operands.size() - 1));
-            case Expr.Call call ->
-                switch (call.name()) {
-                    case "list_value", "nullif", "greatest", "least" -> true;
-                    case "unnest", "trim", "ltrim", "rtrim", "upper" ->
-                        call.arguments().size() == 1;
-                    default -> false;
-                };
-            default -> false;
-        };
     }
 
     static boolean makesDate(Expr node) {
@@ -97,15 +78,76 @@ public final class TextParameters {
         };
     }
 
+    /** Empty if the text is needed both as it is and as a value. */
+    static Optional<Reading> read(Object value, Kind kind, Set<Destination> destinations) {
+        Reading wanted = Reading.AS_GIVEN;
+        boolean loses = false;
+        boolean isRead = false;
+        for (Destination to : destinations) {
+            Reading reading = readingFor(kind, to);
+            wanted = reading.compareTo(wanted) > 0 ? reading : wanted;
+            loses |= reading != Reading.AS_GIVEN && loses(value, kind, to);
+            isRead |= reading == Reading.AS_GIVEN && needsText(kind, to);
+        }
+        if (isRead) {
+            return loses ? Optional.empty() : Optional.of(Reading.AS_GIVEN);
+        }
+        if (destinations.contains(Destination.SHOWN)) {
+            return Optional.of(loses ? Reading.TYPED : Reading.AS_GIVEN);
+        }
+        return Optional.of(wanted);
+    }
+
+    private static Reading readingFor(Kind kind, Destination to) {
+        boolean isUnasked = to.how() == How.CONVERTED || to.how() == How.MET;
+        boolean needsValue = to.how() == How.MET || to.isOrdered();
+        if (kind == Kind.FRACTION) {
+            return isUnasked && (to.isWholeNumber() || to.isDecimal() || (needsValue && to.isFloating()))
+                    ? Reading.TYPED
+                    : Reading.AS_GIVEN;
+        }
+        if (to.isTimestamp()) {
+            if (kind == Kind.TIME) {
+                return to.how() == How.MET ? Reading.TYPED : Reading.AS_GIVEN;
+            }
+            return needsValue ? Reading.TYPED : Reading.IN_UTC;
+        }
+        return isUnasked && to.type().equals("DATE") && kind != Kind.MIDNIGHT_WITH_OFFSET
+                ? Reading.TYPED
+                : Reading.AS_GIVEN;
+    }
+
+    /** Of a destination that calls for another reading, whether the text as it is would give a wrong value there. */
+    private static boolean loses(Object value, Kind kind, Destination to) {
+        if (to.how() == How.MET || to.isOrdered()) {
+            return true;
+        }
+        return kind == Kind.FRACTION
+                ? numberOf(value).stripTrailingZeros().scale() > to.scale()
+                : !to.type().equals("TIMESTAMPTZ");
+    }
+
+    /** The date or the time of day of a time with an offset is the one that its text shows. */
+    private static boolean needsText(Kind kind, Destination to) {
+        return to.how() != How.SHOWN && (to.type().equals("TEXT") || (kind != Kind.FRACTION && kind != Kind.TIME));
+    }
+
+    static BigDecimal numberOf(Object fraction) {
+        return new BigDecimal(fraction.toString().strip().replace("_", ""));
+    }
+
+    static Expr inUtc(Object time) {
+        String text = ((TimeText) time).inUtc();
+        return text == null ? Expr.Cast.of(typed(time, Kind.TIME_WITH_OFFSET), "TIMESTAMP") : Expr.Literal.of(text);
+    }
+
     /** The text as a value of the type that keeps all of it. */
     static Expr typed(Object value, Kind kind) {
-        if (value instanceof TimeText time) {
-            return Expr.Cast.of(Expr.Literal.of(time.inUtc()), "TIMESTAMPTZ");
+        if (value instanceof TimeText(String given, String inUtc)) {
+            return Expr.Cast.of(Expr.Literal.of(inUtc == null ? given : inUtc), "TIMESTAMPTZ");
         }
-        String text = value.toString();
         return kind == Kind.FRACTION
-                ? new Expr.Literal(
-                        Expr.Literal.Kind.NUMERIC, new BigDecimal(text.strip().replace("_", "")).toPlainString())
-                : Expr.Cast.of(Expr.Literal.of(text), "TIMESTAMP");
+                ? new Expr.Literal(Expr.Literal.Kind.NUMERIC, numberOf(value).toPlainString())
+                : Expr.Cast.of(Expr.Literal.of(value.toString()), "TIMESTAMP");
     }
 }

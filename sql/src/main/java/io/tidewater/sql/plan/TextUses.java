@@ -1,10 +1,12 @@
 package io.tidewater.sql.plan;
 
+import static io.tidewater.sql.plan.Variants.useOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.sql.TimeText;
+import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.plan.TextParameters.Kind;
+import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -19,56 +21,40 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at each use of a statement's {@link TextParameters}, and puts a value wherever the text would be misread. What a use is taken
- * for is always DuckDB's word: a cast's type, the type that it infers, or whether the statement binds with text or with a value.
+ * Decides how each use of a statement's {@link TextParameters} is read. DuckDB binds the statement with the texts as literals, and its
+ * {@link BoundPlan} says what becomes of each. A use stays that literal unless it would lose something there, or would not bind.
  */
 final class TextUses {
-    /** What DuckDB says of a variant of the statement. */
-    interface Probes {
-        /** The type of $1, which is the query's only parameter. The key stands for the query. */
-        String typeOfOpen(Object key, Supplier<Query> query);
+    /** What DuckDB says of the statement's variants. */
+    interface Binding {
+        /** The query with a CTE of the same columns for each table. */
+        Query withoutTables(Query query);
 
-        boolean binds(Query query);
+        /** Empty if the SQL does not bind. */
+        Optional<JsonNode> planOf(String sql);
 
         /** Throws the query's own error, if it has one. */
         void requireBinds(Query query);
     }
 
-    private enum Reading {
-        AS_GIVEN,
-        /** Text that needs no offset. */
-        IN_UTC,
-        TYPED
-    }
-
-    /**
-     * Uses that are read alike: one, or the neighbours in one list.
-     *
-     * @param value the largest expression that only passes them on
-     * @param consumer what that is an operand of, unless it is a whole item or clause
-     */
-    private record Place(
-            List<Integer> uses, Expr value, @Nullable Expr consumer) {}
-
-    private static final Expr HOLE = new Expr.Parameter(-1);
-    private static final String TEXT = "TEXT";
-    private static final Pattern EXACT_NUMBER = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL.*");
-    private static final Set<Operator> EQUALITIES =
-            EnumSet.of(Operator.EQUAL, Operator.NOT_EQUAL, Operator.DISTINCT_FROM, Operator.NOT_DISTINCT_FROM);
-    private static final Set<Operator> OTHER_COMPARISONS = EnumSet.of(
+    private static final Expr BLANK = Expr.Literal.of("");
+    private static final Set<Operator> COMPARISONS = EnumSet.of(
+            Operator.EQUAL,
+            Operator.NOT_EQUAL,
             Operator.LESS,
             Operator.AT_MOST,
             Operator.GREATER,
@@ -80,320 +66,286 @@ final class TextUses {
     private final List<@Nullable Object> given;
     private final Arguments arguments;
     private final boolean hasDates;
-    private final Probes probes;
-    /** By use. */
-    private final List<Expr.Parameter> parameters = new ArrayList<>();
+    /** By use, a parameter or the empty string. */
+    private final List<Expr> written = new ArrayList<>();
+    /** By use, what it is an operand of. */
+    private final Map<Integer, Expr> parents = new HashMap<>();
+
+    private final Map<Integer, Optional<Kind>> kindsByParameter = new HashMap<>();
     /** The statement with {@code $n} for the use {@code n - 1}. */
     private final Query numbered;
 
-    private final List<Place> places = new ArrayList<>();
-    /** By use, those that are settled. */
-    private final Map<Integer, Reading> readings = new HashMap<>();
-    /** All about the values that can bear on a type. */
-    private final String signature;
-
-    TextUses(Query query, List<@Nullable Object> given, Arguments arguments, boolean hasDates, Probes probes) {
+    TextUses(Query query, List<@Nullable Object> given, Arguments arguments, boolean hasDates) {
         this.given = given;
         this.arguments = arguments;
         this.hasDates = hasDates;
-        this.probes = probes;
         numbered = query.rewriteExpressions(node -> {
-            if (useOf(node) < 0) {
-                return node;
+            if (useOf(node) >= 0 || node.equals(BLANK)) {
+                written.add(node);
+                return new Expr.Parameter(written.size());
             }
-            parameters.add((Expr.Parameter) node);
-            return new Expr.Parameter(parameters.size());
+            if (Exprs.isOperation(node, Operator.FIELD)) {
+                return Operator.FIELD.of(
+                        node.children().getFirst(), restore(node.children().getLast()));
+            }
+            node.children().stream().filter(child -> useOf(child) >= 0).forEach(use -> parents.put(useOf(use), node));
+            return node;
         });
-        numbered.blocks().flatMap(block -> block.expressions().stream()).forEach(expr -> findPlaces(expr, expr, null));
-        signature = places.stream()
-                .flatMap(place -> place.uses().stream().map(use -> signatureOf(use, place)))
+    }
+
+    /** All about the values that can bear on the readings. Any that is not just compared can choose a function's type, as a format does. */
+    String signature() {
+        return uses().mapToObj(use -> kindOf(use) != null
+                                || (parents.get(use) instanceof Expr.Operation parent
+                                        && COMPARISONS.contains(parent.operator()))
+                        ? typeOf(use)
+                        : SqlPrinter.print(literal(use)))
                 .collect(Collectors.joining(", "));
     }
 
-    /** @param shown whether the statement's own columns go to the client as they are */
-    Query settle(boolean shown) {
-        // Fractions come first, since DuckDB often cannot bind their arithmetic until they are numbers.
-        for (Kind kind : Kind.values()) {
-            for (Place place : places) {
-                List<Integer> uses =
-                        place.uses().stream().filter(use -> kindOf(use) == kind).toList();
-                if (!uses.isEmpty()) {
-                    Reading reading = read(place, uses.getFirst(), kind, shown);
-                    uses.forEach(use -> readings.put(use, reading));
-                }
-            }
-        }
-        return fill(numbered, use -> switch (readings.getOrDefault(use, Reading.AS_GIVEN)) {
-            case AS_GIVEN -> parameters.get(use);
-            case IN_UTC -> Expr.Literal.of(((TimeText) valueOf(use)).inUtc());
-            case TYPED -> typed(use);
-        });
-    }
-
-    private void findPlaces(Expr node, Expr value, @Nullable Expr consumer) {
-        if (useOf(node) >= 0) {
-            places.add(new Place(List.of(useOf(node)), value, consumer));
-        }
-        List<Expr> operands = node.children();
-        boolean isTest = Exprs.isOperation(node, Operator.IN) || Exprs.isOperation(node, Operator.NOT_IN);
-        List<Integer> neighbours = new ArrayList<>();
-        Map<Integer, Place> byField = new HashMap<>();
-        for (int index = 0; index < operands.size(); index++) {
-            Expr operand = operands.get(index);
-            boolean passes = TextParameters.passesOn(node, index);
-            if (useOf(operand) >= 0 && (passes || (isTest && index > 0))) {
-                neighbours.add(useOf(operand));
-            } else if (isTest && index > 0 && Exprs.isCall(operand, "row")) {
-                findPlacesInRow(operand, byField);
-            } else {
-                findPlaces(operand, passes ? value : operand, passes ? consumer : node);
-            }
-        }
-        if (!neighbours.isEmpty()) {
-            places.add(
-                    isTest
-                            ? new Place(neighbours, new Expr.Parameter(neighbours.getFirst() + 1), node)
-                            : new Place(neighbours, value, consumer));
-        }
-    }
-
-    /** In a list of rows, the same field of each is read alike. */
-    private void findPlacesInRow(Expr row, Map<Integer, Place> byField) {
-        List<Expr> fields = row.children();
-        for (int index = 0; index < fields.size(); index++) {
-            Expr field = fields.get(index);
-            if (useOf(field) < 0) {
-                findPlaces(field, field, row);
-                continue;
-            }
-            Place place = byField.get(index);
-            if (place == null) {
-                place = new Place(new ArrayList<>(), field, row);
-                byField.put(index, place);
-                places.add(place);
-            }
-            place.uses().add(useOf(field));
-        }
-    }
-
-    /** Of a value that is only compared, the type alone counts. Any other can choose a function's result, as a format does. */
-    private String signatureOf(int use, Place place) {
-        Object value = arguments.value(parameters.get(use));
-        boolean isCompared = place.consumer() instanceof Expr.Operation(Operator operator, List<Expr> _)
-                && (EQUALITIES.contains(operator) || OTHER_COMPARISONS.contains(operator));
-        if (value == null || !isCompared) {
-            return SqlPrinter.print(literal(use));
-        }
-        return value instanceof BigDecimal number
-                ? number.precision() + "." + number.scale()
-                : value.getClass().getName() + " " + kindOf(use);
-    }
-
-    private Reading read(Place place, int use, Kind kind, boolean shown) {
-        Expr parameter = new Expr.Parameter(use + 1);
-        boolean isAlone = useOf(place.value()) >= 0;
-        if (isAlone && isNullTest(place.consumer())) {
-            return Reading.AS_GIVEN;
-        }
-        String cast = place.consumer() instanceof Expr.Cast target ? elementType(target.type()) : null;
-        String own = isAlone && cast != null ? TEXT : typeOf(parameter);
-        if (!isOpen(own)) {
-            // Under a cast to DATE, a date is what the statement asks for.
-            return own.equals("DATE") && own.equals(cast) ? Reading.AS_GIVEN : beside(own, kind);
-        }
-        if (cast != null) {
-            if (!kind.hasOffset() || !cast.startsWith("TIMESTAMP")) {
-                return Reading.AS_GIVEN;
-            }
-            return ordersText(place) ? Reading.TYPED : Reading.IN_UTC;
-        }
-        if (takesText(place.consumer())) {
-            return Reading.AS_GIVEN;
-        }
-        String outer = isAlone ? own : typeOf(place.value());
-        if (!isOpen(outer)) {
-            Reading reading = beside(outer, kind);
-            return reading == Reading.IN_UTC && ordersText(place) ? Reading.TYPED : reading;
-        }
-        return outer.equals(TEXT) && place.consumer() != null ? Reading.AS_GIVEN : byBinding(place, use, kind, shown);
-    }
-
-    private static Reading beside(String type, Kind kind) {
-        if (kind.hasOffset() && type.startsWith("TIMESTAMP")) {
-            return Reading.IN_UTC;
-        }
-        boolean loses = switch (kind) {
-            case FRACTION -> EXACT_NUMBER.matcher(type).matches();
-            case TIME, TIME_WITH_OFFSET -> type.equals("DATE");
-            case MIDNIGHT_WITH_OFFSET -> false;
-        };
-        return loses ? Reading.TYPED : Reading.AS_GIVEN;
-    }
-
     /**
-     * For an operand of an overloaded function, or a value that goes on to another block. A string literal turns into any type, but
-     * TEXT does not, so the use is text if the statement binds with TEXT there. Uses may have to change together, as those of a
-     * group's key and of the item that repeats it.
+     * By use, the readings that differ from the text as it was given.
+     *
+     * @param targets the types that the result's columns are inserted as, or none if it is shown
      */
-    private Reading byBinding(Place place, int use, Kind kind, boolean shown) {
-        if (kind == Kind.TIME && place.consumer() != null && Exprs.isCall(place.consumer(), "timezone")) {
-            // Whether its operand has a zone is the function's whole meaning, and either way the time of day is kept.
-            return Reading.AS_GIVEN;
+    Map<Integer, Reading> settle(Binding binding, List<String> targets) {
+        Map<Integer, Reading> readings = new HashMap<>();
+        List<Integer> open = new ArrayList<>();
+        uses().filter(use -> kindOf(use) != null)
+                .forEach(use -> destinationsAtHand(use)
+                        .ifPresentOrElse(found -> readings.put(use, read(use, found)), () -> open.add(use)));
+        if (!open.isEmpty()) {
+            Set<Integer> blanks =
+                    uses().filter(use -> written.get(use).equals(BLANK)).boxed().collect(Collectors.toSet());
+            Variants variants =
+                    new Variants(binding.withoutTables(withPatterns()), this::typeOf, blanks, targets, binding::planOf);
+            Search search = new Search(variants, open, readings);
+            BoundPlan plan = search.run(() -> {
+                binding.requireBinds(fill(this::literal));
+                return ambiguous(open.getFirst());
+            });
+            uses().filter(use -> variants.standInFor(use) != use && readings.containsKey(variants.standInFor(use)))
+                    .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
+            for (int blank : blanks) {
+                plan.comparedWith(variants.standInFor(blank)).stream()
+                        .filter(use -> readings.get(use) == Reading.TYPED)
+                        .findAny()
+                        .ifPresent(use -> readings.put(
+                                blank, kindOf(use) == Kind.FRACTION ? Reading.LEAST_NUMBER : Reading.LEAST_TIME));
+            }
         }
-        Set<Integer> neighbours = Set.copyOf(place.uses());
-        List<IntPredicate> together =
-                List.of(neighbours::contains, other -> parameters.get(other).equals(parameters.get(use)), _ -> true);
-        for (Query query : List.of(withoutEqualities(numbered), numbered)) {
-            for (IntPredicate among : together) {
-                IntPredicate changes = among.and(other -> kindOf(other) == kind);
-                boolean asText = probes.binds(fill(
-                        query, other -> changes.test(other) ? Expr.Cast.of(literal(other), TEXT) : literal(other)));
-                if (asText && (!kind.hasOffset() || (shown && isItem(place.value())))) {
-                    return Reading.AS_GIVEN;
+        readings.values().removeIf(Reading.AS_GIVEN::equals);
+        return Map.copyOf(readings);
+    }
+
+    /** The statement with a constant for each use that has a reading. */
+    Query apply(Map<Integer, Reading> readings) {
+        return fill(use -> readings.containsKey(use) ? constant(use, readings.get(use)) : written.get(use));
+    }
+
+    /** Binds variants of the statement until no use would lose anything. */
+    private final class Search {
+        private final Variants variants;
+        private final Map<Integer, Reading> readings;
+        /** The uses in equal expressions, which must stay equal if one is a group's key. */
+        private final List<List<Integer>> units;
+
+        Search(Variants variants, List<Integer> open, Map<Integer, Reading> readings) {
+            this.variants = variants;
+            this.readings = readings;
+            Map<Expr, Expr> restored = new IdentityHashMap<>();
+            Map<Object, List<Integer>> byPlace = new LinkedHashMap<>();
+            for (int use : open) {
+                Expr parent = parents.get(use);
+                if (variants.standInFor(use) == use) {
+                    Object place = parent == null
+                            ? use
+                            : List.of(written.get(use), restored.computeIfAbsent(parent, TextUses.this::restore));
+                    byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(use);
                 }
-                boolean asValue =
-                        probes.binds(fill(query, other -> changes.test(other) ? typed(other) : literal(other)));
-                // Perhaps only the others had to change, and this one is text.
-                if (asValue && !asText) {
-                    asText = together.subList(0, together.indexOf(among)).stream()
-                            .anyMatch(own -> bindsAsTextAmongValues(query, own, changes));
-                    if (asText && (!kind.hasOffset() || (shown && isItem(place.value())))) {
-                        return Reading.AS_GIVEN;
+            }
+            units = List.copyOf(byPlace.values());
+        }
+
+        BoundPlan run(Supplier<TidewaterException> failure) {
+            BoundPlan plan = bind(Map.of()).or(this::makeBind).orElseThrow(failure);
+            for (List<Integer> typed = typeWhatLoses(plan); !typed.isEmpty(); typed = typeWhatLoses(plan)) {
+                int first = typed.getFirst();
+                plan = bind(Map.of()).orElseThrow(() -> ambiguous(first));
+            }
+            return plan;
+        }
+
+        /** Returns the uses that have become values, which can change the types around others. */
+        private List<Integer> typeWhatLoses(BoundPlan plan) {
+            // DuckDB computes some constants as it binds, as those of a table function, but it computes no subquery.
+            Map<Integer, Expr> unfolded = new HashMap<>();
+            units.stream()
+                    .filter(unit -> unit.stream().noneMatch(use -> plan.has(use) || readings.get(use) == Reading.TYPED))
+                    .flatMap(List::stream)
+                    .forEach(use -> unfolded.put(use, asSubquery(literal(use))));
+            BoundPlan second = unfolded.isEmpty() ? plan : bind(unfolded).orElse(plan);
+            List<Integer> typed = new ArrayList<>();
+            for (List<Integer> unit : units) {
+                BoundPlan source = unfolded.containsKey(unit.getFirst()) ? second : plan;
+                for (int use : unit) {
+                    int seen = source.has(use)
+                            ? use
+                            : unit.stream().filter(source::has).findFirst().orElse(use);
+                    if (readings.get(use) != Reading.TYPED) {
+                        readings.put(use, read(use, source.destinationsOf(seen)));
+                        if (readings.get(use) == Reading.TYPED) {
+                            typed.add(use);
+                        }
                     }
                 }
-                if (asText && asValue) {
-                    throw ambiguous(use);
+            }
+            return typed;
+        }
+
+        /**
+         * A literal suits no overload of some functions, and is TEXT once a subquery has passed it on. So this starts from a
+         * variant that binds, and gives as many uses as it can their text back.
+         */
+        private Optional<BoundPlan> makeBind() {
+            List<IntFunction<Expr>> starts = List.of(
+                    _ -> Expr.Literal.NULL,
+                    use -> parents.get(use) instanceof Expr.Call ? Expr.Literal.NULL : constant(use, Reading.TYPED),
+                    use -> constant(use, Reading.TYPED));
+            for (IntFunction<Expr> start : starts) {
+                Map<Integer, Expr> others = new HashMap<>();
+                units.forEach(unit -> unit.forEach(use -> others.put(use, start.apply(use))));
+                if (bind(others).isPresent()) {
+                    giveTextBack(units, others);
+                    return bind(Map.of());
                 }
-                if (asText || asValue) {
-                    return asText ? Reading.AS_GIVEN : Reading.TYPED;
+            }
+            return Optional.empty();
+        }
+
+        private void giveTextBack(List<List<Integer>> some, Map<Integer, Expr> others) {
+            Map<Integer, Expr> rest = new HashMap<>(others);
+            some.forEach(unit -> unit.forEach(rest::remove));
+            if (some.size() < units.size() && bind(rest).isPresent()) {
+                others.keySet().retainAll(rest.keySet());
+            } else if (some.size() > 1) {
+                giveTextBack(some.subList(0, some.size() / 2), others);
+                giveTextBack(some.subList(some.size() / 2, some.size()), others);
+            } else {
+                for (int use : some.getFirst()) {
+                    others.remove(use);
+                    // Whether its operand has a zone is that function's whole meaning, so it is not guessed.
+                    boolean isOpen =
+                            kindOf(use) == Kind.TIME && Exprs.isCall(parents.getOrDefault(use, BLANK), "timezone");
+                    readings.put(use, isOpen ? Reading.AS_GIVEN : Reading.TYPED);
                 }
             }
         }
-        probes.requireBinds(fill(numbered, this::literal));
-        if (kind.hasOffset()) {
-            throw ambiguous(use);
+
+        private Optional<BoundPlan> bind(Map<Integer, Expr> others) {
+            return variants.bind(use -> others.getOrDefault(
+                    use, readings.get(use) == Reading.TYPED ? constant(use, Reading.TYPED) : literal(use)));
         }
-        return Reading.AS_GIVEN;
     }
 
-    private boolean bindsAsTextAmongValues(Query query, IntPredicate own, IntPredicate changes) {
-        return probes.binds(fill(query, use -> {
-            if (!changes.test(use)) {
-                return literal(use);
-            }
-            return own.test(use) ? Expr.Cast.of(literal(use), TEXT) : typed(use);
-        }));
+    /** What becomes of a use that is cast or tested for NULL is known without DuckDB. */
+    private Optional<Set<Destination>> destinationsAtHand(int use) {
+        return switch (parents.get(use)) {
+            case Expr.Cast cast ->
+                TypeNames.stored(cast.type()).map(type -> Set.of(new Destination(How.CAST, type.toString(), false)));
+            case Expr.Operation test
+            when test.operator() == Operator.IS_NULL || test.operator() == Operator.IS_NOT_NULL ->
+                Optional.of(Set.of());
+            case null, default -> Optional.empty();
+        };
     }
 
-    /** A test of equality converts TEXT to the other side's type in silence. One of order refuses it. */
-    private static Query withoutEqualities(Query query) {
-        return query.rewriteExpressions(node -> switch (node) {
-                    case Expr.Operation(Operator operator, List<Expr> operands)
-                    when EQUALITIES.contains(operator) -> new Expr.Operation(Operator.AT_MOST, operands);
-                    case Expr.Operation(Operator operator, List<Expr> operands)
-                    when operator == Operator.IN || operator == Operator.NOT_IN ->
-                        Operator.AT_MOST.of(
-                                operands.getFirst(),
-                                new Expr.Operation(Operator.COALESCE, operands.subList(1, operands.size())));
-                    case Expr.Subquery subquery
-                    when subquery.comparison() != null ->
-                        new Expr.Subquery(subquery.form(), subquery.query(), subquery.value(), Operator.AT_MOST);
-                    default -> node;
-                })
-                .rewrite(block -> block.body() instanceof Select select
-                        ? block.withBody(select.withFrom(select.from().rewrite(TextUses::withoutAsOf)))
-                        : block);
-    }
-
-    /** An ASOF join takes only one test of order. */
-    private static Relation withoutAsOf(Relation relation) {
-        return relation instanceof Relation.Join join && join.match() == Relation.Join.Match.ASOF
-                ? new Relation.Join(
-                        join.left(), join.right(), join.type(), Relation.Join.Match.REGULAR, join.on(), join.using())
-                : relation;
-    }
-
-    /** What DuckDB takes a parameter for, or a list's elements, if it stands in the place of this expression. */
-    private String typeOf(Expr expr) {
-        return elementType(probes.typeOfOpen(
-                List.of(expr, signature),
-                () -> fill(numbered.rewriteExpressions(node -> node.equals(expr) ? HOLE : node), this::literal)
-                        .rewriteExpressions(node -> node.equals(HOLE) ? new Expr.Parameter(1) : node)));
-    }
-
-    private static String elementType(String sqlType) {
-        String element = sqlType.replaceFirst("(\\[\\d*])+$", "");
-        return TypeNames.stored(element).map(ColumnType::toString).orElse(element.toUpperCase(Locale.ROOT));
-    }
-
-    private static boolean isOpen(String type) {
-        return type.equals(TEXT) || type.equals(ResultColumn.UNKNOWN_TYPE);
-    }
-
-    private static boolean isNullTest(@Nullable Expr expr) {
-        return expr != null
-                && (Exprs.isOperation(expr, Operator.IS_NULL) || Exprs.isOperation(expr, Operator.IS_NOT_NULL));
-    }
-
-    /** These take any type, and make text of it or do not look at it. */
-    private static boolean takesText(@Nullable Expr consumer) {
-        return isNullTest(consumer)
-                || (consumer instanceof Expr.Call call
-                        && List.of("||", "concat", "concat_ws").contains(call.name()));
-    }
-
-    private static boolean ordersText(Place place) {
-        return place.value().contains(node -> Exprs.isCall(node, "greatest") || Exprs.isCall(node, "least"));
-    }
-
-    private boolean isItem(Expr value) {
-        return numbered.body() instanceof Select select
-                && select.items().stream().map(Item::value).anyMatch(value::equals);
+    private Reading read(int use, Set<Destination> destinations) {
+        return TextParameters.read(valueOf(use), Objects.requireNonNull(kindOf(use)), destinations)
+                .orElseThrow(() -> ambiguous(use));
     }
 
     private TidewaterException ambiguous(int use) {
+        Kind kind = Objects.requireNonNull(kindOf(use));
         return SqlErrors.invalid(
-                "$%1$d could be a time or text here, and as text it would lose its offset; write $%1$d::TIMESTAMPTZ or $%1$d::TEXT",
-                parameters.get(use).number());
+                "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
+                ((Expr.Parameter) written.get(use)).number(),
+                kind == Kind.FRACTION ? "number" : "time",
+                kind == Kind.FRACTION ? "fraction" : kind == Kind.TIME ? "time of day" : "offset",
+                kind == Kind.FRACTION ? "DOUBLE" : kind == Kind.TIME ? "TIMESTAMP" : "TIMESTAMPTZ");
+    }
+
+    private IntStream uses() {
+        return IntStream.range(0, written.size());
     }
 
     private Object valueOf(int use) {
-        return Objects.requireNonNull(given.get(parameters.get(use).number() - 1));
+        return Objects.requireNonNull(given.get(useOf(written.get(use))));
     }
 
     private @Nullable Kind kindOf(int use) {
-        return TextParameters.kindOf(given.get(parameters.get(use).number() - 1), hasDates);
+        return kindsByParameter
+                .computeIfAbsent(
+                        useOf(written.get(use)),
+                        index -> Optional.ofNullable(
+                                index < 0 ? null : TextParameters.kindOf(given.get(index), hasDates)))
+                .orElse(null);
+    }
+
+    private String typeOf(int use) {
+        Kind kind = kindOf(use);
+        if (kind == Kind.FRACTION) {
+            return "text of " + digitsOf(TextParameters.numberOf(valueOf(use)));
+        }
+        if (kind != null || !(written.get(use) instanceof Expr.Parameter parameter)) {
+            return String.valueOf(kind);
+        }
+        return switch (arguments.value(parameter)) {
+            case null -> "NULL";
+            case BigDecimal number -> digitsOf(number);
+            case Object value -> value.getClass().getName();
+        };
+    }
+
+    private static String digitsOf(BigDecimal number) {
+        return "%d.%d.%d"
+                .formatted(
+                        number.precision(),
+                        number.scale(),
+                        number.stripTrailingZeros().scale());
     }
 
     private Expr literal(int use) {
-        return kindOf(use) == Kind.FRACTION && readings.get(use) == Reading.TYPED
-                ? typed(use)
-                : arguments.literal(parameters.get(use));
+        return written.get(use) instanceof Expr.Parameter parameter ? arguments.literal(parameter) : BLANK;
     }
 
-    private Expr typed(int use) {
-        return TextParameters.typed(valueOf(use), Objects.requireNonNull(kindOf(use)));
+    private Expr constant(int use, Reading reading) {
+        return switch (reading) {
+            case AS_GIVEN -> literal(use);
+            case IN_UTC -> TextParameters.inUtc(valueOf(use));
+            case TYPED -> TextParameters.typed(valueOf(use), Objects.requireNonNull(kindOf(use)));
+            case LEAST_NUMBER -> Expr.Cast.of(Expr.Literal.of("-infinity"), "DOUBLE");
+            case LEAST_TIME -> Expr.Cast.of(Expr.Literal.of("-infinity"), "TIMESTAMP");
+        };
     }
 
-    private Query fill(Query query, IntFunction<Expr> byUse) {
-        return query.rewriteExpressions(
-                        node -> isIdleNullIf(node, byUse) ? node.children().getFirst() : node)
-                .rewriteExpressions(node -> useOf(node) < 0 ? node : byUse.apply(useOf(node)));
+    private static Expr asSubquery(Expr value) {
+        Query row = Query.of(Select.of(List.of(Item.of(value)), new Relation.None(), null));
+        return new Expr.Subquery(Expr.Subquery.Form.SCALAR, row, null, null);
     }
 
-    /** {@code nullif($1, '')} changes no number or time, and would try to read its empty string as one. */
-    private boolean isIdleNullIf(Expr node, IntFunction<Expr> byUse) {
-        return node instanceof Expr.Call call
-                && call.name().equals("nullif")
-                && call.arguments().size() == 2
-                && call.argument(1).equals(Expr.Literal.of(""))
-                && useOf(call.argument(0)) >= 0
-                && kindOf(useOf(call.argument(0))) != null
-                && byUse.apply(useOf(call.argument(0))).equals(typed(useOf(call.argument(0))));
+    /** What stands in COLUMNS chooses columns, and is no value. */
+    private Query withPatterns() {
+        return numbered.rewriteExpressions(node -> node instanceof Expr.Star star && star.pattern() != null
+                ? star.rewrite(part -> useOf(part) < 0 ? part : literal(useOf(part)))
+                : node);
     }
 
-    /** Negative for all but a parameter. */
-    private static int useOf(Expr node) {
-        return node instanceof Expr.Parameter(int number) ? number - 1 : -1;
+    private Expr restore(Expr expr) {
+        return expr.rewrite(node -> useOf(node) < 0 ? node : written.get(useOf(node)));
+    }
+
+    private Query fill(IntFunction<Expr> byUse) {
+        return numbered.rewriteExpressions(node -> useOf(node) < 0 ? node : byUse.apply(useOf(node)));
     }
 }

@@ -22,7 +22,6 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ParsedSelect;
-import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Definitions;
 import io.tidewater.sql.statement.PlainValues;
@@ -43,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
@@ -118,10 +116,10 @@ final class Inserts {
         memory.shrinkTo(0);
         Query source = parser.parse(query.sql(), insert.start(), query.deadline());
         Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
-        Selects.Planned planned = selects.planSource(
-                new ParsedSelect(values.orElseGet(
-                        () -> castTimes(source, columns, query.request().params()))),
-                query);
+        List<String> targets = values.isPresent()
+                ? List.of()
+                : columns.stream().map(column -> column.type().toString()).toList();
+        Selects.Planned planned = selects.planSource(new ParsedSelect(values.orElse(source)), targets, query);
         if (values.isEmpty()) {
             requireWidth(planned.plan().columns().size(), columns);
         }
@@ -177,26 +175,6 @@ final class Inserts {
                     new Relation.Values(values.rows().stream().map(change).toList(), values.alias()))));
         }
         return Optional.empty();
-    }
-
-    /** A time that is selected straight into a column takes that column's type. */
-    private static Query castTimes(Query source, List<Column> columns, List<@Nullable Object> given) {
-        if (!(source.body() instanceof Select select) || select.items().size() != columns.size()) {
-            return source;
-        }
-        List<Item> items = new ArrayList<>();
-        for (Item item : select.items()) {
-            boolean isTime = TextParameters.passesOnOffset(item.value(), given);
-            items.add(
-                    isTime
-                            ? new Item(
-                                    Expr.Cast.of(
-                                            item.value(),
-                                            columns.get(items.size()).type().toString()),
-                                    item.name())
-                            : item);
-        }
-        return source.withBody(select.withItems(items));
     }
 
     private static String converting(String sql, List<Column> columns) {

@@ -87,7 +87,7 @@ final class Selects {
         private final Inputs inputs;
         private Plan plan;
 
-        private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, boolean shown) {
+        private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, List<String> targets) {
             this.query = query;
             Deadline deadline = query.deadline();
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
@@ -105,7 +105,7 @@ final class Selects {
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
             sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
-            statement = planner.settleTexts(parsed, sources, params, arguments, shown, deadline);
+            statement = planner.settleTexts(parsed, sources, params, arguments, targets, deadline);
             inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
@@ -180,7 +180,7 @@ final class Selects {
     }
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query.request().params(), query, true);
+        return new Planned(statement, query.request().params(), query, List.of());
     }
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
@@ -222,7 +222,7 @@ final class Selects {
     /** If the statement suits trips, its next run will not come here. */
     private Planned planAndKeep(String sql, int start, List<@Nullable Object> params, RunningQuery query) {
         ParsedSelect written = parse(sql, start, query.deadline());
-        Planned planned = new Planned(written, params, query, true);
+        Planned planned = new Planned(written, params, query, List.of());
         if (ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
             keep(sql, written, planned.arguments, query.deadline());
         }
@@ -246,9 +246,9 @@ final class Selects {
         }
     }
 
-    /** For a SELECT whose columns are converted before anyone sees them. */
-    Planned planSource(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query.request().params(), query, false);
+    /** For a SELECT whose columns are converted to these types before anyone sees them. */
+    Planned planSource(ParsedSelect statement, List<String> targets, RunningQuery query) {
+        return new Planned(statement, query.request().params(), query, targets);
     }
 
     /** Under the current schema, and for any caller. */

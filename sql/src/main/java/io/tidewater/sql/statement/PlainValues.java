@@ -90,8 +90,8 @@ public final class PlainValues {
     private static boolean add(ColumnBuilder column, @Nullable Object value) {
         ColumnType type = column.column().type();
         if (value instanceof TimeText(String given, String inUtc)) {
-            return add(
-                    column, type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ) ? inUtc : given);
+            boolean isTime = type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
+            return isTime ? inUtc != null && add(column, inUtc) : add(column, given);
         }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
             // A whole number is cast exactly, and the column refuses any other.

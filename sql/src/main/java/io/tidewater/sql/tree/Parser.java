@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.Deadline;
@@ -14,18 +15,20 @@ import io.tidewater.scan.engine.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Turns the text of one SELECT into a tree, with DuckDB's own parser. Any thread may call. */
 public final class Parser {
     /** Levels of JSON. An operator takes up to three, and every later step recurses as deep as the tree is. */
     private static final int MAX_DEPTH = 600;
 
-    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
-            .streamReadConstraints(
-                    StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-            .build());
+    private static final ObjectMapper TREES = mapper(MAX_DEPTH);
+
+    /** Binding adds casts, and several operators for each subquery. */
+    private static final ObjectMapper PLANS = mapper(2 * MAX_DEPTH);
 
     /** As JSON, a tree is up to a hundred times the size of its text, and several times that again on the heap. */
     private static final int MAX_JSON_CHARS = 16 << 20;
@@ -45,8 +48,19 @@ public final class Parser {
 
     /** Parses the SELECT that starts at this index of a longer statement. */
     public Query parse(String sql, int start, Deadline deadline) {
-        if (sql.length() - start <= LARGE_SQL_CHARS) {
-            return read(sql, start, deadline);
+        return inTurn(sql.length() - start, deadline, () -> read(sql, start, deadline));
+    }
+
+    /** The plan that DuckDB's binder makes of SQL that names no table, before any optimizing. Empty if it does not bind. */
+    public Optional<JsonNode> bind(String sql, Deadline deadline) {
+        String call = "json_serialize_plan(CAST($1 AS TEXT), skip_null := true, skip_empty := true, optimize := false)";
+        JsonNode answer = inTurn(sql.length(), deadline, () -> serialize(call, sql, PLANS, deadline));
+        return Optional.of(answer.path("plans").path(0)).filter(JsonNode::isObject);
+    }
+
+    private <T> T inTurn(int chars, Deadline deadline, Supplier<T> work) {
+        if (chars <= LARGE_SQL_CHARS) {
+            return work.get();
         }
         try {
             if (!oneLargeTreeAtATime.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
@@ -58,7 +72,7 @@ public final class Parser {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The statement was cancelled", e);
         }
         try {
-            return read(sql, start, deadline);
+            return work.get();
         } finally {
             oneLargeTreeAtATime.release();
         }
@@ -66,12 +80,7 @@ public final class Parser {
 
     private Query read(String sql, int start, Deadline deadline) {
         String select = sql.substring(start);
-        Statement statement = new Statement(
-                "SELECT CAST(json_serialize_sql(CAST($1 AS TEXT), skip_null := true) AS TEXT)",
-                List.of(select),
-                Map.of());
-        JsonNode answer = readJson(
-                engine.run(statement, deadline).drain().getFirst().column(0).textAt(0));
+        JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", select, TREES, deadline);
         if (answer.path("error").asBoolean()) {
             String message = answer.path("error_message").asText();
             if (!answer.path("error_type").asText().equals("parser")) {
@@ -91,18 +100,30 @@ public final class Parser {
         return QueryReader.read(answer.path("statements").path(0).path("node"));
     }
 
-    private static JsonNode readJson(String text) {
+    private JsonNode serialize(String call, String sql, ObjectMapper json, Deadline deadline) {
+        Statement statement = new Statement("SELECT CAST(%s AS TEXT)".formatted(call), List.of(sql), Map.of());
+        String text =
+                engine.run(statement, deadline).drain().getFirst().column(0).textAt(0);
         if (text.length() > MAX_JSON_CHARS) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE, "The statement has too many terms; about 80,000 are allowed");
         }
         try {
-            return JSON.readTree(text);
+            return json.readTree(text);
         } catch (StreamConstraintsException e) {
             throw SqlErrors.tooDeep();
         } catch (JsonProcessingException e) {
             throw SqlErrors.invalid("The statement cannot be read: %s", e.getOriginalMessage());
         }
+    }
+
+    private static ObjectMapper mapper(int maxDepth) {
+        return new ObjectMapper(JsonFactory.builder()
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxNestingDepth(maxDepth)
+                        .build())
+                .build());
     }
 
     private static int charIndex(String text, int byteOffset) {

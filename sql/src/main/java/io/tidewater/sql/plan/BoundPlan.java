@@ -1,0 +1,441 @@
+package io.tidewater.sql.plan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.plan.Destination.How;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Follows marked constants through the plan that DuckDB's binder made of a statement, in which every name is resolved and every
+ * conversion is spelled out, and notes each {@link Destination} that they reach.
+ */
+final class BoundPlan {
+    /** What stands at an offset of the statement's text. */
+    interface Text {
+        /** Negative for anything but a marked constant. */
+        int useAt(long offset);
+
+        boolean isCastAt(long offset);
+    }
+
+    /** Functions, and kinds of expression, that give an operand, a part of one or a collection of them. */
+    private static final Pattern PASSING = Pattern.compile("(list|array|struct|map|union|arg|WINDOW)(_.*)?|unpivot_list"
+            + "|flatten|element_at|apply|filter|reduce|first|last|any_value|arbitrary|mode|lag|lead|(first|last|nth)_value"
+            + "|[lr]?trim|upper|OPERATOR_(COALESCE|TRY)|BOUND_UNNEST");
+
+    private static final Pattern ORDERING =
+            Pattern.compile("greatest|least|min|max|median|quantile(_disc)?|(list|array)_(reverse_)?sort");
+    private static final Pattern RESHAPING = Pattern.compile("(struct|map|union)(_.*)?|.*_zip");
+
+    private final Text text;
+    private final Map<Integer, Set<Destination>> destinations = new HashMap<>();
+    private final Map<Integer, Set<Integer>> comparedWith = new HashMap<>();
+    /** By DuckDB's number for them, the columns of CTEs and of other operators. */
+    private final Map<Long, List<Flow>> tables = new HashMap<>();
+
+    private final Set<Integer> blanks;
+
+    /**
+     * @param blanks the marked constants that are the empty string, which no time or number equals in any spelling
+     * @param targets the types that the result's columns are inserted as, or none if it is shown
+     */
+    BoundPlan(JsonNode plan, Text text, Set<Integer> blanks, List<String> targets) {
+        this.text = text;
+        this.blanks = blanks;
+        List<Flow> columns = operator(plan);
+        for (int index = 0; index < columns.size(); index++) {
+            Flow column = columns.get(index).flat();
+            reach(
+                    column,
+                    index < targets.size()
+                            ? new Destination(How.CAST, targets.get(index), column.isOrdered())
+                            : Destination.SHOWN);
+        }
+    }
+
+    /** False if the binder has merged the constant with another, or has computed with it. */
+    boolean has(int use) {
+        return destinations.containsKey(use);
+    }
+
+    Set<Destination> destinationsOf(int use) {
+        return destinations.getOrDefault(use, Set.of());
+    }
+
+    /** The marked constants that this empty string is compared with. */
+    Set<Integer> comparedWith(int blank) {
+        return comparedWith.getOrDefault(blank, Set.of());
+    }
+
+    /** The operator's columns. */
+    private List<Flow> operator(JsonNode node) {
+        String type = node.path("type").asText();
+        JsonNode children = node.path("children");
+        if (type.endsWith("_CTE")) {
+            return cte(node, type.equals("LOGICAL_RECURSIVE_CTE"));
+        }
+        List<List<Flow>> inputs = all(children).map(this::operator).toList();
+        List<Flow> input = inputs.stream().flatMap(List::stream).toList();
+        List<Flow> columns = switch (type) {
+            case "LOGICAL_PROJECTION" -> expressions(node.path("expressions"), input);
+            case "LOGICAL_DUMMY_SCAN" -> List.of(Flow.NONE);
+            case "LOGICAL_CTE_REF" -> {
+                List<Flow> known = tables.getOrDefault(node.path("cte_index").asLong(), List.of());
+                yield IntStream.range(0, node.path("chunk_types").size())
+                        .mapToObj(index -> column(known, index))
+                        .toList();
+            }
+            case "LOGICAL_EXPRESSION_GET" ->
+                merge(all(node.path("expressions"))
+                        .map(row -> expressions(row, input))
+                        .toList());
+            case "LOGICAL_UNION", "LOGICAL_EXCEPT", "LOGICAL_INTERSECT" -> merge(inputs);
+            case "LOGICAL_AGGREGATE_AND_GROUP_BY" ->
+                concat(
+                        concat(
+                                own(node, "group_index", "groups", input),
+                                own(node, "aggregate_index", "expressions", input)),
+                        Collections.nCopies(node.path("grouping_functions").size(), Flow.NONE));
+            case "LOGICAL_WINDOW" -> concat(input, own(node, "window_index", "expressions", input));
+            case "LOGICAL_UNNEST" -> concat(input, own(node, "unnest_index", "expressions", input));
+            case "LOGICAL_GET" -> tableFunction(node, input);
+            case "LOGICAL_PIVOT" -> pivot(node.path("bound_pivot"), input);
+            default -> {
+                if (node.has("join_type")) {
+                    yield join(node, inputs.getFirst(), inputs.getLast());
+                }
+                node.properties().stream()
+                        .filter(entry -> !entry.getKey().equals("children"))
+                        .forEach(entry -> visit(entry.getValue(), input));
+                yield project(input, node.path(node.has("projections") ? "projections" : "projection_map"));
+            }
+        };
+        if (node.has("table_index")) {
+            tables.put(node.path("table_index").asLong(), columns);
+        }
+        return columns;
+    }
+
+    private List<Flow> cte(JsonNode node, boolean isRecursive) {
+        long index = node.path("table_index").asLong();
+        List<Flow> columns = operator(node.path("children").path(0));
+        tables.put(index, columns);
+        if (!isRecursive) {
+            return operator(node.path("children").path(1));
+        }
+        // Each round can move a value on by one column.
+        for (int round = 0; round <= columns.size(); round++) {
+            columns = merge(List.of(columns, operator(node.path("children").path(1))));
+            if (columns.equals(tables.put(index, columns))) {
+                break;
+            }
+        }
+        return columns;
+    }
+
+    private List<Flow> own(JsonNode node, String index, String field, List<Flow> input) {
+        List<Flow> columns = expressions(node.path(field), input);
+        tables.put(node.path(index).asLong(), columns);
+        return columns;
+    }
+
+    private List<Flow> tableFunction(JsonNode node, List<Flow> input) {
+        Flow made = nameOf(node).equals("unnest") ? column(input, 0) : Flow.NONE;
+        return concat(
+                Collections.nCopies(Math.max(1, node.path("column_indexes").size()), made),
+                node.path("projected_input").isEmpty() ? List.of() : project(input, node.path("projected_input")));
+    }
+
+    /** Its input has the groups, a list for each aggregate, and a list of names. */
+    private static List<Flow> pivot(JsonNode pivot, List<Flow> input) {
+        int groups = pivot.path("group_count").asInt();
+        int aggregates = Math.max(1, pivot.path("aggregates").size());
+        return IntStream.range(0, pivot.path("types").size())
+                .mapToObj(index -> column(input, index < groups ? index : groups + (index - groups) % aggregates))
+                .toList();
+    }
+
+    private List<Flow> join(JsonNode node, List<Flow> left, List<Flow> right) {
+        List<Flow> both = concat(left, right);
+        visit(node.path("condition"), both);
+        for (JsonNode condition : node.path("conditions")) {
+            JsonNode first = condition.path("left");
+            if (condition.has("right")) {
+                compare(typeOf(first), List.of(expression(first, left), expression(condition.path("right"), right)));
+            } else {
+                visit(first, both);
+            }
+        }
+        List<Flow> fromLeft = project(left, node.path("left_projection_map"));
+        List<Flow> fromRight = project(right, node.path("right_projection_map"));
+        return switch (node.path("join_type").asText()) {
+            case "SEMI", "ANTI" -> fromLeft;
+            case "RIGHT_SEMI", "RIGHT_ANTI" -> fromRight;
+            case "MARK" -> concat(fromLeft, List.of(Flow.NONE));
+            default -> concat(fromLeft, fromRight);
+        };
+    }
+
+    /** Looks at the expressions in any part of an operator. */
+    private void visit(JsonNode node, List<Flow> input) {
+        if (node.has("expression_class")) {
+            expression(node, input);
+        } else {
+            node.forEach(part -> visit(part, input));
+        }
+    }
+
+    private List<Flow> expressions(JsonNode array, List<Flow> input) {
+        return all(array).map(node -> expression(node, input)).toList();
+    }
+
+    private Flow expression(JsonNode node, List<Flow> input) {
+        return switch (node.path("type").asText()) {
+            case "VALUE_CONSTANT" -> {
+                int use = text.useAt(node.path("query_location").asLong());
+                if (use >= 0) {
+                    destinations.putIfAbsent(use, new HashSet<>());
+                }
+                yield use < 0 ? Flow.NONE : Flow.ofUse(use);
+            }
+            case "BOUND_REF" -> column(input, node.path("index").asInt());
+            case "BOUND_COLUMN_REF" ->
+                column(
+                        tables.getOrDefault(node.at("/binding/table_index").asLong(), List.of()),
+                        node.at("/binding/column_index").asInt());
+            case "OPERATOR_CAST" -> {
+                JsonNode value = node.path("children").path(0);
+                long offset = node.path("query_location").asLong();
+                boolean isAsked = text.isCastAt(offset)
+                        && offset != value.path("query_location").asLong();
+                yield convert(expression(value, input), typeOf(value), typeOf(node), isAsked);
+            }
+            case "CASE_EXPR" -> {
+                List<Flow> results = new ArrayList<>(List.of(expression(node.path("else_expr"), input)));
+                for (JsonNode check : node.path("case_checks")) {
+                    expression(check.path("when_expr"), input);
+                    results.add(expression(check.path("then_expr"), input));
+                }
+                yield Flow.anyOf(results);
+            }
+            case "LAMBDA" -> Flow.NONE;
+            default -> call(node, input);
+        };
+    }
+
+    private Flow call(JsonNode node, List<Flow> input) {
+        List<JsonNode> operands = node.has("child")
+                ? List.of(node.path("child"))
+                : all(node.path("children")).toList();
+        List<Flow> flows =
+                operands.stream().map(operand -> expression(operand, input)).toList();
+        node.properties().stream()
+                .filter(entry -> !List.of("child", "children", "function_data").contains(entry.getKey()))
+                .forEach(entry -> visit(entry.getValue(), input));
+        String type = node.path("type").asText();
+        String name = node.has("qname") ? nameOf(node) : type;
+        if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
+            compare(typeOf(operands.getFirst()), flows);
+            return Flow.NONE;
+        }
+        if (name.equals("row") || name.equals("struct_pack")) {
+            return Flow.ofFields(flows);
+        }
+        if (name.endsWith("_extract") && isStruct(typeOf(operands.getFirst()))) {
+            return field(flows.getFirst(), typeOf(operands.getFirst()), operands.getLast());
+        }
+        Flow any = Flow.anyOf(flows);
+        JsonNode lambda = node.at("/function_data/lambda_expr");
+        if (lambda.isObject()) {
+            // Its parameters and the values that it captures are not told apart.
+            return any.or(expression(lambda, Collections.nCopies(flows.size() + 3, any)));
+        }
+        boolean hasText = operands.stream().anyMatch(operand -> hasText(typeOf(operand)));
+        if (hasText && !hasText(typeOf(node))) {
+            return type.contains("_IS_") ? Flow.NONE : read(operands, flows);
+        }
+        if (ORDERING.matcher(name).matches()) {
+            return hasText ? any.ordered() : any;
+        }
+        if (PASSING.matcher(name).matches()) {
+            return RESHAPING.matcher(name).matches() ? any.flat() : any;
+        }
+        return read(operands, flows);
+    }
+
+    private Flow read(List<JsonNode> operands, List<Flow> flows) {
+        for (int index = 0; index < flows.size(); index++) {
+            if (hasText(typeOf(operands.get(index)))) {
+                reach(flows.get(index).flat(), Destination.TEXT);
+            }
+        }
+        return Flow.NONE;
+    }
+
+    private static Flow field(Flow struct, JsonNode type, JsonNode key) {
+        JsonNode value = (key.has("children") ? key.path("children").path(0) : key).at("/value/value");
+        return struct.field(
+                value.isNumber() ? value.asInt() - 1 : indexOf(type, value.asText()),
+                fieldsOf(type).size());
+    }
+
+    /** The operands have one type by now. */
+    private void compare(JsonNode nested, List<Flow> operands) {
+        JsonNode type = elementOf(nested);
+        JsonNode fields = fieldsOf(type);
+        for (int index = 0; index < fields.size(); index++) {
+            int at = index;
+            compare(
+                    fields.get(index).path("second"),
+                    operands.stream().map(flow -> flow.field(at, fields.size())).toList());
+        }
+        if (!fields.isEmpty()) {
+            return;
+        }
+        Flow subject = operands.getFirst().flat();
+        for (Flow other : operands.subList(1, operands.size())) {
+            meet(subject, other.flat(), hasText(type));
+            meet(other.flat(), subject, hasText(type));
+        }
+    }
+
+    private void meet(Flow own, Flow other, boolean asText) {
+        if (!own.uses().isEmpty() && blanks.containsAll(own.uses())) {
+            own.uses()
+                    .forEach(blank -> comparedWith
+                            .computeIfAbsent(blank, _ -> new HashSet<>())
+                            .addAll(other.uses()));
+        }
+        // DuckDB compares a value with itself to join a correlated subquery back.
+        if (!asText
+                || own.uses().equals(other.uses())
+                || (!other.uses().isEmpty() && blanks.containsAll(other.uses()))) {
+            return;
+        }
+        other.madeText().forEach(type -> reach(own, new Destination(How.MET, type, false)));
+        if (other.madeText().isEmpty()) {
+            reach(own, Destination.TEXT);
+        }
+    }
+
+    private Flow convert(Flow flow, JsonNode nestedFrom, JsonNode nestedTo, boolean isAsked) {
+        JsonNode from = elementOf(nestedFrom);
+        JsonNode to = elementOf(nestedTo);
+        JsonNode sources = fieldsOf(from);
+        if (isStruct(from) && isStruct(to)) {
+            List<Flow> fields = new ArrayList<>();
+            for (JsonNode target : fieldsOf(to)) {
+                int named = indexOf(from, target.path("first").asText());
+                int index = named < 0 ? fields.size() : named;
+                fields.add(convert(
+                        flow.field(index, sources.size()),
+                        sources.path(index).path("second"),
+                        target.path("second"),
+                        isAsked));
+            }
+            return Flow.ofFields(fields);
+        }
+        Flow flat = flow.flat();
+        if (!hasText(from)) {
+            return hasText(to) && !isAsked && !nameOfType(from).equals("NULL")
+                    ? Flow.ofTextMadeFrom(nameOfType(from))
+                    : flat;
+        }
+        if (isAsked || !hasText(to)) {
+            reach(flat, new Destination(isAsked ? How.CAST : How.CONVERTED, nameOfType(to), flat.isOrdered()));
+        }
+        return isAsked && hasText(to) ? Flow.NONE : flat;
+    }
+
+    private void reach(Flow flow, Destination destination) {
+        flow.uses()
+                .forEach(use ->
+                        destinations.computeIfAbsent(use, _ -> new HashSet<>()).add(destination));
+    }
+
+    private static JsonNode typeOf(JsonNode expression) {
+        return expression.has("return_type") ? expression.path("return_type") : expression.at("/value/type");
+    }
+
+    private static JsonNode elementOf(JsonNode type) {
+        JsonNode element = type.at("/type_info/child_type");
+        return element.isMissingNode() ? type : elementOf(element);
+    }
+
+    private static JsonNode fieldsOf(JsonNode type) {
+        return type.at("/type_info/child_types");
+    }
+
+    private static boolean isStruct(JsonNode type) {
+        return !fieldsOf(type).isEmpty();
+    }
+
+    /** Negative if the struct has no field of that name. */
+    private static int indexOf(JsonNode struct, String name) {
+        JsonNode fields = fieldsOf(struct);
+        return IntStream.range(0, name.isEmpty() ? 0 : fields.size())
+                .filter(index ->
+                        Identifiers.same(fields.get(index).path("first").asText(), name))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private static boolean hasText(JsonNode nested) {
+        JsonNode type = elementOf(nested);
+        return nameOfType(type).equals("TEXT") || all(fieldsOf(type)).anyMatch(field -> hasText(field.path("second")));
+    }
+
+    private static String nameOfType(JsonNode type) {
+        String id = type.path("id").asText();
+        return switch (id) {
+            case "VARCHAR" -> "TEXT";
+            case "TIMESTAMP WITH TIME ZONE" -> "TIMESTAMPTZ";
+            case "DECIMAL" ->
+                "DECIMAL(%d,%d)"
+                        .formatted(
+                                type.at("/type_info/width").asInt(),
+                                type.at("/type_info/scale").asInt());
+            default -> id;
+        };
+    }
+
+    private static String nameOf(JsonNode function) {
+        JsonNode path = function.at("/qname/path");
+        return path.path(path.size() - 1).asText();
+    }
+
+    private static Flow column(List<Flow> columns, int index) {
+        return index < columns.size() ? columns.get(index) : Flow.NONE;
+    }
+
+    /** An empty map keeps every column. */
+    private static List<Flow> project(List<Flow> columns, JsonNode map) {
+        return map.isEmpty()
+                ? columns
+                : all(map).map(index -> column(columns, index.asInt())).toList();
+    }
+
+    private static List<Flow> merge(List<List<Flow>> rows) {
+        return IntStream.range(0, rows.getFirst().size())
+                .mapToObj(index ->
+                        Flow.anyOf(rows.stream().map(row -> column(row, index)).toList()))
+                .toList();
+    }
+
+    private static List<Flow> concat(List<Flow> first, List<Flow> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    private static Stream<JsonNode> all(JsonNode array) {
+        return array.valueStream();
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.sql.plan;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Where a value of a {@link BoundPlan} can have come from unchanged. A list has its elements' flow.
+ *
+ * @param uses the numbers of the marked constants
+ * @param madeText the types of the values that DuckDB has made text unasked
+ * @param fields those of a struct, if they can be told apart. The sets are then empty
+ */
+record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flow> fields) {
+    static final Flow NONE = new Flow(Set.of(), Set.of(), false, List.of());
+
+    static Flow ofUse(int use) {
+        return new Flow(Set.of(use), Set.of(), false, List.of());
+    }
+
+    static Flow ofTextMadeFrom(String type) {
+        return new Flow(Set.of(), Set.of(type), false, List.of());
+    }
+
+    static Flow ofFields(List<Flow> fields) {
+        return fields.stream().allMatch(NONE::equals) ? NONE : new Flow(Set.of(), Set.of(), false, fields);
+    }
+
+    /** The flow of a value that can be any of these. */
+    static Flow anyOf(List<Flow> all) {
+        List<Flow> flows = all.stream().filter(flow -> !flow.equals(NONE)).toList();
+        if (flows.size() <= 1) {
+            return flows.isEmpty() ? NONE : flows.getFirst();
+        }
+        int width = flows.getFirst().fields.size();
+        if (width > 0 && flows.stream().allMatch(flow -> flow.fields.size() == width)) {
+            return ofFields(IntStream.range(0, width)
+                    .mapToObj(index -> anyOf(
+                            flows.stream().map(flow -> flow.fields.get(index)).toList()))
+                    .toList());
+        }
+        Set<Integer> uses = new HashSet<>();
+        Set<String> madeText = new HashSet<>();
+        boolean isOrdered = false;
+        for (Flow flow : flows) {
+            Flow flat = flow.flat();
+            uses.addAll(flat.uses);
+            madeText.addAll(flat.madeText);
+            isOrdered |= flat.isOrdered;
+        }
+        return new Flow(uses, madeText, isOrdered, List.of());
+    }
+
+    Flow or(Flow other) {
+        return anyOf(List.of(this, other));
+    }
+
+    /** Without telling fields apart. */
+    Flow flat() {
+        return fields.isEmpty() ? this : anyOf(fields.stream().map(Flow::flat).toList());
+    }
+
+    Flow field(int index, int width) {
+        return fields.size() == width && index >= 0 && index < width ? fields.get(index) : flat();
+    }
+
+    Flow ordered() {
+        return new Flow(
+                uses,
+                madeText,
+                !uses.isEmpty(),
+                fields.stream().map(Flow::ordered).toList());
+    }
+}
