@@ -14,5 +14,4 @@ The options that lost were only reasoned about.
 | Wrap every key and extreme in a test of its `typeof` | Every grouping statement would pay, on each run |
 | **Drop the sign where a block that groups gives its rows** | Chosen. Stored views need no change. Planning binds such blocks once more, and only if the statement reads or gives floating point |
 
-Left open: a correlated subquery, and a function such as `signbit` of a group key in the block that groups by it, where that
-block runs whole on the coordinator. DuckDB alone gives either sign there too.
+[A later fix](bugs/signed-zeros-in-lists-and-unions.md) reached nested values, correlated subqueries and functions of a key, and lists what is left.

@@ -21,4 +21,4 @@ a cast, also in an array.
 **Test.** `ParameterValuesTest.anOffsetHoldsWhereverTheTimeStands`, `anOffsetHoldsInEverySpellingOfATime` and
 `arraysOfTimesAreInsertedByTheirColumnsTypes`. They fail without the fix.
 
-**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfATimeWithAZonesName`.
+**Since then.** That mechanism gave way to [the bound plan](text-parameters-were-typed-by-guesses.md), and a zone's name holds too.

@@ -20,4 +20,4 @@ would be.
 
 **Test.** `ParameterValuesTest.aFractionHoldsWhereverItStands` and `aTimeIsNotCutToTheDateThatItIsComparedWith`. They fail without the fix.
 
-**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfAFractionThatASubqueryPassesToUsing`.
+**Since then.** That mechanism gave way to [the bound plan](text-parameters-were-typed-by-guesses.md), which also covers USING.

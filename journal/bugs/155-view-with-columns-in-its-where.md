@@ -14,4 +14,6 @@ served.
 
 **Cost.** That upgrade step. Opening such an old view was not run.
 
-**Test.** `NamesTest.aMaterializedViewMustNameTheColumnsOfItsWhere`. It fails without the fix.
+**Since then.** The refusal broke stored views, so [the star is now expanded](stored-view-with-columns.md).
+
+**Test.** `NamesTest.aStarInAMaterializedViewsWhereMeansTheTablesColumns`.

@@ -14,8 +14,10 @@ would pass them on, and a pattern that is computed, or matches them and lends gr
 **Failed attempts and wrong guesses.** I took `COLUMNS(lambda ...)` for a lambda in the tree. DuckDB's parser has already made it a filter
 of a star.
 
-**Cost.** Those refusals. A whole row still shows them if the table's alias is also the name of some column or alias.
+**A second fix.** A whole row still showed them if the table's alias was the name of any column or item in the statement. `WholeRows` now asks
+DuckDB for the columns that are in reach of each such name, and follows its order of meanings.
+
+**Cost.** Those refusals, and two more: a subquery whose item has the outer table's alias as its name while it uses that name, and a FROM
+that does not bind on its own where such a name occurs.
 
 **Test.** `NamesTest.hiddenColumnsStayHidden` and `hiddenColumnsThatCannotStayHiddenAreRefused`. They fail without the fix.
-
-**Expected to fail**, for what is left: `NamesTest.expectedFailureOfAWholeRowWhoseTablesAliasIsAlsoAColumns`.

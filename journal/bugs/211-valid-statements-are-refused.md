@@ -11,9 +11,11 @@ every NULL from a cast for a failure. A pushed-down aggregate no longer has the 
 **Fix.** The reader takes both forms, and a column loses its schema too. An INSERT's SELECT asks whether the cast of a JSON value succeeds.
 The sides of such a set operation keep their form. Two tables under one alias and `k IN $1[2:]` work too.
 
-**Cost.** Those sides aggregate on the coordinator. Still refused: `FROM t x(g)` where a later column is also `g`, `k == ANY($1)`, and
-JSON's null in a bare VALUES.
+**A second fix.** `FROM t x(g)` gives a later column `g` the suffix that DuckDB would. `k == ANY($1)` is unrolled as `=` is. A value in a bare
+VALUES that can be JSON is tested as in a SELECT.
+
+**Cost.** Those sides aggregate on the coordinator.
 
 **Test.** `NamesTest.aNameThatOthersHaveToo` and `jsonsNullIsInsertedAsNull`. They fail without the fix.
 
-**Expected to fail**, for what is left: `NamesTest.expectedFailureOfValidStatementsThatAreRefused`.
+`NamesTest.validStatementsOfRareFormsAreTaken` fails without the second fix.

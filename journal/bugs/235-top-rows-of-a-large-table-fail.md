@@ -9,7 +9,6 @@ column, and fails on it.
 
 **Fix.** That optimizer is turned off.
 
-**Cost.** A top-N over a whole file reads all of its selected columns. That was not measured. DuckDB's internal errors still come as
-`INVALID_SQL`.
+**Cost.** A top-N over a whole file reads all of its selected columns. That was not measured.
 
 **Test.** `DuckEngineTest.theTopRowsOfAPartOfAFileAreFound`. It fails without the fix.

@@ -8,6 +8,9 @@
 
 **Fix.** A binary numeric that is too long for a DECIMAL, and is exactly a double, is taken by that double's printed digits.
 
-**Cost.** PostgreSQL would keep all 55. By reading, other values of over 38 digits still get that error.
+Any other number of over 38 digits runs as a DOUBLE, and the result is sent as the `numeric` that was described
+(`PostgresCastsTest.aNumericMayHaveMoreDigitsThanADecimal`).
+
+**Cost.** PostgreSQL would keep all the digits.
 
 **Test.** `PostgresValuesTest.aNumericParameterMayHaveAllTheDigitsOfADouble`.

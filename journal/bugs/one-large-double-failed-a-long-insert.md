@@ -8,6 +8,8 @@
 
 **Fix.** A whole double goes into a BIGINT by its exact value, which is what CAST gives.
 
-**What is left.** A double with over 14 digits at its DECIMAL column's scale, or a declared `timestamptz` with an offset, still goes through DuckDB. Thousands of such rows in one statement can be refused.
+**A second fix.** A double with many digits for a DECIMAL, and a declared `timestamptz` with an offset, still went through DuckDB. The first is now
+rounded in Java as DuckDB does it, and the second is read as an instant, as its binary form is.
 
-**Test.** `ParameterValuesTest.aLargeWholeDoubleDoesNotFailALongInsert`.
+**Tests.** `ParameterValuesTest.aLargeWholeDoubleDoesNotFailALongInsert`, `NamesTest.aLongInsertCastsDoublesAsDuckDbDoes` and
+`PostgresCastsTest.aLongInsertOfTimesWithOffsetsNeedsNoCasts`.

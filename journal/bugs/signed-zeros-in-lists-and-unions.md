@@ -8,8 +8,12 @@
 
 **Fix.** The sides are rewritten unless ORDER BY names their expressions, and lists lose the signs of their elements.
 
-**Cost.** Structs, maps and correlated subqueries can still have either sign.
+**A second fix.** `Signs` goes through structs and maps too. A correlated subquery is bound beside its outer blocks' tables to learn its types, and
+a key that is a column loses its sign inside the items that use it.
+
+**Cost.** More bindings when such a statement is planned. Either sign is still possible in HAVING, in an expression on a computed key, in a
+UNION type, and in a subquery that names an outer aggregate or alias. One DuckDB gives either there too.
 
 **Test.** `NamesTest.zerosHaveNoSignInListsOrOnASideOfAUnion`. It fails without the fix.
 
-**Expected to fail**, for what is left: `NamesTest.expectedFailureOfZerosInStructsMapsAndCorrelatedSubqueries`.
+`NamesTest.zerosHaveNoSignInStructsMapsOrCorrelatedSubqueries` fails without the second fix.

@@ -6,8 +6,12 @@
 
 **Cause.** The new refusal of `COLUMNS` also judges stored views.
 
-**Fix.** Only the message: it names the view, and says to drop it and make it again.
+**Fix.** `ViewStars` has DuckDB name the columns that a star in WHERE means, and the view is compiled with those, so new views may have one too.
+0.3.0 did not count them as used, so any that it has dropped since is left out, and one that it has widened has its new type. Its pieces are never read.
 
-**Cost, and what is left.** Still open. The view does not answer, and blocks dropping and widening columns until it is dropped. Letting newer columns pass was written, but left out untested.
+**Failed attempts and wrong guesses.** The first fix changed only the message, on the belief that the wrong pieces would go on being served.
 
-**Tests.** `ViewKindTest.expectedFailureOfAStoredViewWithColumns`.
+**Cost.** Those columns can no longer be dropped or widened while the view exists. A `#n` whose column 0.3.0 has dropped still fails.
+
+**Tests.** `ViewKindTest.aStoredViewWithColumnsMeansThoseThatItsTableStillHas` and `NamesTest.aStarInAMaterializedViewsWhereMeansTheTablesColumns`.
+They fail without the fix.

@@ -10,6 +10,6 @@
 
 **Cost.** Up to two more bindings for such a use.
 
-**What is left.** One column that is both compared with a number and with `''` fails to convert, where 0.3.0 answered. It is an error, not a wrong row.
+**Since then.** That mechanism gave way to [the bound plan](text-parameters-were-typed-by-guesses.md), and a column may again be compared with both a number and `''`.
 
 **Test.** `ParameterValuesTest.textStaysTextBesideAFractionThatIsANumber`.

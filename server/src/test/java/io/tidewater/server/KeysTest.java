@@ -161,6 +161,20 @@ class KeysTest {
     }
 
     @Test
+    void aRefusedInsertIsNotShownToThoseWhoMayReadOnlyItsTarget() {
+        createTables("summary", "salaries");
+        String writer = key("clerk", "write", "summary");
+        expect(false, sql(writer, "INSERT INTO summary SELECT id FROM salaries WHERE id = 123454321"));
+        sql(writer, "INSERT INTO summary VALUES (777)").ok();
+
+        assertThat(sql(key("guest", "read", "summary"), "SELECT sql FROM system.queries")
+                        .ok()
+                        .toString())
+                .contains("777")
+                .doesNotContain("123454321");
+    }
+
+    @Test
     void onlyATablesAdminBringsItBackAndEachStatementShowsWhoseItIs() {
         createTables("audited");
         String owner = key("olga", "admin", "audited");

@@ -11,6 +11,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,14 @@ class NamesTest {
             strings = {
                 "SELECT to_json(r)::TEXT AS x FROM readings r ORDER BY %s LIMIT 2",
                 "SELECT (SELECT r::TEXT) AS x FROM readings r ORDER BY %s LIMIT 2",
+                "SELECT to_json(r)::TEXT AS r FROM readings r ORDER BY %s LIMIT 2",
+                "SELECT -wh AS r, r::TEXT FROM readings r WHERE %s >= 0 ORDER BY r LIMIT 2",
+                "SELECT sum(wh) AS r, max(r)::TEXT FROM readings r WHERE %s >= 0 GROUP BY meter HAVING r > 140",
+                "SELECT price::TEXT, (SELECT max(price) FROM tariffs) FROM readings price ORDER BY %s LIMIT 2",
+                "SELECT day::TEXT FROM readings day ORDER BY %s LIMIT 2",
+                "SELECT list_transform([wh], lambda r: r + 1)[1], r::TEXT FROM readings r ORDER BY %s LIMIT 2",
+                "WITH c AS (SELECT 7 AS r) FROM (SELECT r::TEXT FROM readings r, c ORDER BY %s LIMIT 2)",
+                "SELECT s.r FROM readings r, LATERAL (SELECT x AS r FROM (SELECT r::TEXT AS x)) s ORDER BY %s LIMIT 2",
                 "SELECT COLUMNS('^[^m]') FROM readings ORDER BY %s LIMIT 2",
                 "SELECT COLUMNS('^m(.*)') AS '\\1' FROM readings ORDER BY %s LIMIT 2",
                 "SELECT COLUMNS(lambda c: c <> 'day') FROM readings ORDER BY %s LIMIT 2",
@@ -134,11 +145,22 @@ class NamesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COLUMNS(*) IS NOT NULL", "COLUMNS('^w') > 0", "#2 > 0"})
-    void aMaterializedViewMustNameTheColumnsOfItsWhere(String where) {
-        assertThatThrownBy(() -> rows("CREATE MATERIALIZED VIEW v AS SELECT meter, sum(wh) AS wh FROM readings WHERE "
-                        + where + " GROUP BY meter"))
-                .hasMessageContaining("must name its columns");
+    @ValueSource(
+            strings = {
+                "COLUMNS(*) <> 1",
+                "COLUMNS('^[dr]') > 0 AND wh < 20",
+                "COLUMNS(* EXCLUDE (wh) REPLACE (2 * day AS day)) < 7 OR wh = 29",
+                "greatest(*COLUMNS(['day', 'region'])) > 1",
+                "#3 > 4"
+            })
+    void aStarInAMaterializedViewsWhereMeansTheTablesColumns(String where) throws SQLException {
+        String select = "SELECT meter, sum(wh) AS total FROM readings WHERE " + where + " GROUP BY meter";
+        rows("CREATE MATERIALIZED VIEW starred AS " + select);
+        try {
+            assertSame("FROM starred", select);
+        } finally {
+            rows("DROP MATERIALIZED VIEW starred");
+        }
     }
 
     @Test
@@ -217,45 +239,61 @@ class NamesTest {
         }
     }
 
-    /** A known issue: these should be 0.0 too, since which of two equal zeros is kept depends on where the rows lie. */
+    /** Which of two equal zeros is kept would depend on where the rows lie. */
     @Test
-    void expectedFailureOfZerosInStructsMapsAndCorrelatedSubqueries() {
+    void zerosHaveNoSignInStructsMapsOrCorrelatedSubqueries() {
         rows("CREATE TABLE signed (k INTEGER, x DOUBLE)");
         rows("INSERT INTO signed VALUES (1, '-0.0')");
         for (String sql : List.of(
                 "SELECT s.x FROM (SELECT DISTINCT {'x': x} AS s FROM signed)",
+                "SELECT s.l[1][2] FROM (SELECT DISTINCT {'a, \"b': k, 'l': [(k, x)]} AS s FROM signed)",
                 "SELECT m['x'] FROM (SELECT DISTINCT MAP {'x': x} AS m FROM signed)",
-                "SELECT (SELECT min(x) FROM signed i WHERE i.k = o.k) FROM signed o")) {
-            assertThat(rows(sql)).as(sql).isEqualTo("[[-0.0]]");
+                "SELECT map_keys(m)[1][1] FROM (SELECT DISTINCT map([[x]::DOUBLE[1]], [k]) AS m FROM signed)",
+                "SELECT (SELECT min(x) FROM signed i WHERE i.k = o.k) FROM signed o",
+                "SELECT (SELECT (SELECT DISTINCT x FROM signed i WHERE i.k = o.k)) FROM signed o",
+                "SELECT l.x FROM signed o, LATERAL (SELECT x FROM signed i WHERE i.k = o.k GROUP BY x) l",
+                "SELECT 2 * x FROM (FROM signed LIMIT 5) GROUP BY x")) {
+            assertThat(rows(sql)).as(sql).isEqualTo("[[0.0]]");
         }
+        assertThat(rows("SELECT s IS NULL FROM (SELECT DISTINCT if(k = 0, {'x': x}, NULL) AS s FROM signed)"))
+                .isEqualTo("[[true]]");
     }
 
-    /** A known issue: the row should have only the table's own columns, as it does under any other alias. */
     @Test
-    void expectedFailureOfAWholeRowWhoseTablesAliasIsAlsoAColumns() {
-        String sql = "SELECT to_json(r)::TEXT AS %s FROM tariffs r ORDER BY _position LIMIT 1";
-
-        assertThat(rows(sql.formatted("x"))).doesNotContain("_position");
-        assertThat(rows(sql.formatted("r"))).contains("_position");
-    }
-
-    /** A known issue: these should be taken, as DuckDB takes them. */
-    @Test
-    void expectedFailureOfValidStatementsThatAreRefused() throws SQLException {
-        both("CREATE TABLE amps (a INTEGER)");
-        Map<String, String> refusals = Map.of(
-                "FROM tariffs t(price)", "duplicate column name",
-                "INSERT INTO amps VALUES ('null'::JSON)", "not a valid INTEGER");
-        for (Map.Entry<String, String> refusal : refusals.entrySet()) {
-            plain.execute(refusal.getKey());
-            assertThatThrownBy(() -> rows(refusal.getKey())).hasMessageContaining(refusal.getValue());
+    void validStatementsOfRareFormsAreTaken() throws SQLException {
+        both("CREATE TABLE amps (a INTEGER)", "INSERT INTO amps VALUES ('null'::JSON), ('{\"a\": null}' -> 'a'), (1)");
+        for (String sql :
+                List.of("FROM amps", "FROM tariffs t(price)", "SELECT price_1 FROM tariffs t(price) WHERE price = 1")) {
+            assertSame(sql, sql);
         }
 
-        String any = "SELECT count(*) FROM tariffs WHERE region == ANY(%s)";
-        plain.execute(any.formatted("[1, 2]"));
-        assertThat(cluster.post(0, "/v1/sql", Map.of("sql", any.formatted("$1"), "params", List.of(List.of(1, 2))))
-                        .text())
-                .contains("syntax error");
+        String any = "SELECT count(*) FROM tariffs WHERE region == ANY($1)";
+        assertThat(cluster.post(0, "/v1/sql", Map.of("sql", any, "params", List.of(List.of(1, 3))))
+                        .ok()
+                        .get("rows"))
+                .hasToString("[[2]]");
+    }
+
+    @Test
+    void aLongInsertCastsDoublesAsDuckDbDoes() throws SQLException {
+        Random random = new Random(1);
+        String values = Stream.generate(() -> random.nextBoolean()
+                        ? random.nextGaussian() * Math.pow(10, random.nextInt(-4, 15))
+                        : random.nextInt(-9_999, 9_999) / 1e3)
+                .limit(200)
+                .map(value ->
+                        "(%1$s, %1$s, %1$s)".formatted(value + (value.toString().contains("E") ? "" : "e0")))
+                .collect(Collectors.joining(", "));
+        both(
+                "CREATE TABLE measured (a DECIMAL(18,2), b DECIMAL(38,9), c DECIMAL(38,22))",
+                "INSERT INTO measured VALUES " + values);
+        assertSame("FROM measured", "FROM measured");
+
+        // DuckDB would not take so many terms.
+        rows("CREATE TABLE thirds (a DECIMAL(20,6), b DECIMAL(20,6))");
+        client.query("INSERT INTO thirds VALUES ($1, $1)" + ", ($1, $1)".repeat(49_999), 1e12 / 3)
+                .close();
+        assertThat(rows("SELECT a, count(*) FROM thirds GROUP BY a")).isEqualTo("[[333333333333.333312, 50000]]");
     }
 
     private static void assertSame(String sql, String plainSql) throws SQLException {

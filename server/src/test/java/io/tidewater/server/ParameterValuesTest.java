@@ -196,6 +196,16 @@ class ParameterValuesTest {
     }
 
     @Test
+    void aTimeInARowIsComparedAsATime() {
+        for (Object noon : List.of(LocalDateTime.of(2026, 3, 1, 12, 0), "2026-03-01T12:00:00Z", NOON_UTC)) {
+            assertThat(rows("SELECT count(*) FROM t WHERE (ts, wh) IN (($1, 500), ($1, 1))", noon))
+                    .isEqualTo("[[1]]");
+        }
+        assertThat(rows("SELECT count(*) FROM t WHERE (ts, wh) > ($1, 500)", "2026-03-01"))
+                .isEqualTo("[[1]]");
+    }
+
+    @Test
     void aLargeWholeDoubleDoesNotFailALongInsert() {
         rows("CREATE TABLE wide (a BIGINT, b BIGINT, c BIGINT, d BIGINT, e BIGINT)");
         String values =

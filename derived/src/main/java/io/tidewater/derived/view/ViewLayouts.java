@@ -1,12 +1,12 @@
 package io.tidewater.derived.view;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -60,7 +60,7 @@ final class ViewLayouts {
             ViewPlan keyed = compiler.compile(table, withTimeKey(table, view, bucket, deadline), deadline);
             return hiding(table, plan, keyed, deadline).orElse(own);
         } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.INVALID_SQL) {
+            if (!QueryErrors.isDueToSql(e)) {
                 throw e;
             }
             // Its reads are as exact without the key, and use raw rows.

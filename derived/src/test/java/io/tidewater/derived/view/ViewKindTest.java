@@ -1,7 +1,6 @@
 package io.tidewater.derived.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -211,15 +210,22 @@ class ViewKindTest {
         assertThat(layout.shown().contains(layout.timeKey().column())).isEqualTo(!hidden);
     }
 
-    /** Release 0.3.0 could store such a view, and it should still answer. */
+    /** Release 0.3.0 could store such a view, and then drop and widen the columns that only its star meant. */
     @Test
-    void expectedFailureOfAStoredViewWithColumns() {
+    void aStoredViewWithColumnsMeansThoseThatItsTableStillHas() throws IOException {
         String sql = "SELECT g, count(*) AS n FROM t WHERE COLUMNS(*) IS NOT NULL GROUP BY g";
-        assertThatThrownBy(() -> {
-                    define("ts", 0, sql);
-                    kind.layout();
-                })
-                .hasMessageContaining("The materialized view v must be dropped and made again");
+        List<Column> first = new ArrayList<>(COLUMNS);
+        first.set(4, new Column(7, "big", ColumnType.INTEGER, true));
+        first.add(new Column(12, "dropped", ColumnType.TEXT, true));
+        ViewDefinition view = new ViewDefinition(1, "v", sql, 1);
+        List<Schema> schemas = List.of(new Schema(1, first, 12), new Schema(2, COLUMNS, 12));
+        table = new TableDefinition(1, "t", 1, 1, schemas, 3, 0, 0, List.of(view), List.of());
+        kind = new ViewKind(table, view, engine, new ViewCompiler(engine), memory);
+
+        List<HotBatch> rows = List.of(randomRows(500, 0, 500));
+        try (Piece piece = build(rows)) {
+            assertThat(finish(piece)).isNotEmpty().isEqualTo(query(sql, new Input.TableRows(COLUMNS, rows, List.of())));
+        }
     }
 
     private void define(String time, long retentionMillis, String sql) {

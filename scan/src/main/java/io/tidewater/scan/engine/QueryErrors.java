@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** The ways in which running a query fails, wherever that happens. */
 public final class QueryErrors {
     private static final long RETRY_MILLIS = 500;
+    private static final String ENGINE_BUG = "The SQL engine has a bug. ";
 
     private QueryErrors() {}
 
@@ -16,6 +17,18 @@ public final class QueryErrors {
         Problem problem = Problem.of(code, message);
         boolean hinted = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
         return (hinted ? problem.withRetryAfterMillis(RETRY_MILLIS) : problem).toException();
+    }
+
+    /** DuckDB has failed a check of its own, which is no fault of the statement's writer. */
+    public static TidewaterException engineBug(String message) {
+        return of(ErrorCode.INTERNAL, ENGINE_BUG + message);
+    }
+
+    /** Whether DuckDB cannot take this SQL, so that other SQL for the same work may yet succeed. */
+    public static boolean isDueToSql(TidewaterException failure) {
+        return failure.code() == ErrorCode.INVALID_SQL
+                || (failure.code() == ErrorCode.INTERNAL
+                        && failure.problem().message().startsWith(ENGINE_BUG));
     }
 
     public static TidewaterException cancelled() {

@@ -16,7 +16,6 @@ import io.tidewater.spi.sql.SqlService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** The services behind a node's interfaces. */
 public record Services(
@@ -27,8 +26,6 @@ public record Services(
         SqlService sql,
         ShortReads shortReads,
         Workers workers) {
-    private static final Pattern READ = Pattern.compile("\\s*+(select|explain)", Pattern.CASE_INSENSITIVE);
-
     private static final int VALUE_BYTES = 48;
 
     /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
@@ -40,8 +37,7 @@ public record Services(
      */
     public <T> CompletableFuture<T> submit(
             QueryRequest request, Access access, CompletableFuture<?> abandoned, Function<QueryResult, T> reader) {
-        CompletableFuture<?> cancel = READ.matcher(request.sql()).lookingAt() ? abandoned : new CompletableFuture<>();
-        return sql.submit(request, access, cancel, workers.statements(), reader);
+        return sql.submit(request, access, abandoned, workers.statements(), reader);
     }
 
     /** About what a statement and its parameters take while it waits and runs. */

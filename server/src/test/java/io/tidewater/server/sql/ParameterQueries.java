@@ -1,10 +1,10 @@
 package io.tidewater.server.sql;
 
-import java.time.temporal.Temporal;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -130,13 +130,15 @@ public final class ParameterQueries {
             "FROM typed WHERE # ~ coalesce(@, #)",
             "FROM typed WHERE list_contains([@, @], #)",
             "FROM typed WHERE (#, 1) IN ((@, 1), (@, 2))",
+            "FROM typed WHERE (#, id) ~ (@, 5)",
+            "FROM typed WHERE [#] = [@]",
             "FROM typed JOIN (SELECT @ AS #) USING (#)",
             "FROM typed a JOIN (SELECT 'x' AS s, @ AS #) b ON a.# ~ b.# AND a.id >= length(b.s)",
             "FROM typed a SEMI JOIN (VALUES (@), (@)) b(id) ON a.# ~ b.id",
             "FROM typed a, (SELECT @ AS v) b WHERE EXISTS (FROM typed c WHERE c.id = a.id AND c.# ~ v)",
             "FROM (WITH p AS (SELECT @ AS v) SELECT id FROM p, typed WHERE # ~ v AND v IS NOT NULL)",
             "FROM (SELECT id FROM typed GROUP BY id HAVING max(#) ~ @)",
-            "FROM (SELECT id FROM typed QUALIFY lag(#, 1, @) OVER (ORDER BY id) IS NOT NULL AND # ~ @)");
+            "FROM (SELECT id FROM typed QUALIFY lag(#) OVER (ORDER BY id) ~ @)");
 
     private final Random random;
 
@@ -171,7 +173,7 @@ public final class ParameterQueries {
         for (int depth = random.nextInt(3); depth > 0; depth--) {
             passage = pick(PASSAGES).replace("@", passage);
         }
-        String form = family == NUMBERS && random.nextInt(6) == 0 ? "FROM typed WHERE # * @ ~ 5" : pick(FORMS);
+        String form = family.equals(NUMBERS) && random.nextInt(6) == 0 ? "FROM typed WHERE # * @ ~ 5" : pick(FORMS);
         String sql = "SELECT sum(1 << id) "
                 + form.replace("typed", random.nextInt(4) == 0 ? "typed_view" : "typed")
                         .replace("#", pick(family.columns()))

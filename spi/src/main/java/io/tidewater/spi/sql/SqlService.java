@@ -28,11 +28,13 @@ public interface SqlService {
     /**
      * Runs the statement on one of these threads, and there gives its result to {@code reader}, which must close it. It keeps no
      * thread during a long wait for new rows, for a cut or for its write.
+     *
+     * @param abandoned ends a read. Any other statement is carried out, since it may be half done
      */
     <T> CompletableFuture<T> submit(
             QueryRequest request,
             Access access,
-            CompletableFuture<?> cancel,
+            CompletableFuture<?> abandoned,
             Executor threads,
             Function<QueryResult, T> reader);
 

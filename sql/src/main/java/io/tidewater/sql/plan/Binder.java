@@ -1,11 +1,11 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.sql.tree.Query;
 import java.util.HashMap;
@@ -53,7 +53,7 @@ final class Binder {
         try {
             return Optional.of(binding.get());
         } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.INVALID_SQL) {
+            if (!QueryErrors.isDueToSql(e)) {
                 throw e;
             }
             return Optional.empty();

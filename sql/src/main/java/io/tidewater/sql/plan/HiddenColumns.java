@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -12,12 +13,9 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
-import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,6 @@ final class HiddenColumns {
     private final Map<String, Source> sources;
     private final Binder binder;
     private final List<Exposed> exposed = new ArrayList<>();
-    private final Set<String> otherNames = new HashSet<>();
     /** Whether an alias has the groups of a regular expression, which must then stay one. */
     private boolean usesGroups;
 
@@ -45,8 +42,23 @@ final class HiddenColumns {
         this.sources = sources;
     }
 
-    /** Replaces the block's entries in {@code sources}. */
-    static Query expose(Query block, Map<String, Source> sources, Binder binder) {
+    /** Replaces the entries in {@code sources}, and declares them to the binder. */
+    static Query expose(Query query, Map<String, Source> sources, Binder binder) {
+        sources.forEach((name, source) -> binder.declare(name, source.columns()));
+        return exposeAll(query, List.of(), sources, binder);
+    }
+
+    private static Query exposeAll(Query block, List<Query.Cte> outerCtes, Map<String, Source> sources, Binder binder) {
+        List<Query.Cte> ctes = new ArrayList<>(outerCtes);
+        for (Query.Cte cte : block.ctes()) {
+            ctes.add(cte.with(cte.name(), exposeAll(cte.query(), ctes, sources, binder)));
+        }
+        Query rest = block.withCtes(List.of()).mapQueries(inner -> exposeAll(inner, ctes, sources, binder));
+        return exposeOwn(
+                rest.withCtes(List.copyOf(ctes.subList(outerCtes.size(), ctes.size()))), outerCtes, sources, binder);
+    }
+
+    private static Query exposeOwn(Query block, List<Query.Cte> ctes, Map<String, Source> sources, Binder binder) {
         if (!(block.body() instanceof Select select)
                 || select.from()
                         .nodes(Relation.Table.class)
@@ -55,11 +67,11 @@ final class HiddenColumns {
         }
         Mentions mentions = new Mentions(block, select);
         return HIDDEN.stream().anyMatch(column -> mentions.spells(column.name()))
-                ? new HiddenColumns(sources, binder).expose(block, select)
+                ? new HiddenColumns(sources, binder).expose(block, select, ctes)
                 : block;
     }
 
-    private Query expose(Query block, Select select) {
+    private Query expose(Query block, Select select, List<Query.Cte> ctes) {
         List<Expr.Name> names = namesFor(block.withCtes(List.of())).toList();
         for (Relation.Table table : select.from().nodes(Relation.Table.class).toList()) {
             if (sources.get(table.name()) instanceof Source.Table source) {
@@ -85,13 +97,16 @@ final class HiddenColumns {
             return block;
         }
         requireUnshifted(select);
-        findOtherNames(block);
         usesGroups = select.items().stream()
                 .anyMatch(item -> item.name().contains("\\") && item.value().contains(Expr.Star.class::isInstance));
         if (usesGroups) {
             requireUnmatched(block);
         }
-        return hide(block, exposed, true);
+        Query hidden = hide(block, exposed, true);
+        for (Exposed table : exposed) {
+            hidden = new WholeRows(table.alias(), table.own(), binder).spellOut(hidden, ctes);
+        }
+        return hidden;
     }
 
     /** The hidden names that may reach this block's FROM. A subquery's own table takes a bare one for itself. */
@@ -202,6 +217,7 @@ final class HiddenColumns {
         List<Column> fields =
                 Stream.concat(source.fields().stream(), gained.stream()).toList();
         sources.put(table.name(), new Source.Table(source.definition(), fields));
+        binder.declare(table.name(), Results.columnsOf(fields));
         if (isVisible) {
             List<String> own = new ArrayList<>(table.alias().columns());
             source.fields().stream().skip(own.size()).forEach(field -> own.add(field.name()));
@@ -210,31 +226,11 @@ final class HiddenColumns {
         }
     }
 
-    /** A table's name stands for its whole row only if no column, and no parameter of a lambda, has that name. */
-    private void findOtherNames(Query block) {
-        List<String> names = new ArrayList<>();
-        sources.values().forEach(source -> source.columns().forEach(column -> names.add(column.name())));
-        block.blocks().flatMap(ClockWords::namesGiven).forEach(names::add);
-        block.allNodes()
-                .filter(node -> Exprs.isOperation(node, Operator.LAMBDA))
-                .flatMap(lambda -> lambda.children().getFirst().nodes(Expr.Name.class))
-                .forEach(parameter -> names.add(parameter.path().getLast()));
-        names.forEach(name -> otherNames.add(Identifiers.fold(name)));
-    }
-
     /** @param isOwn false for a subquery, which reaches the tables only by their names */
     private Query hide(Query block, List<Exposed> tables, boolean isOwn) {
-        UnaryOperator<Expr> change = expr -> expr.rewrite(node -> switch (node) {
-            case Expr.Star star when isOwn || !star.relation().isEmpty() -> exclude(star, tables);
-            case Expr.Name name -> wholeRow(name, tables);
-            default -> node;
-        });
-        Query.Body body = block.body() instanceof Select select
-                ? select.withItems(select.items().stream()
-                                .map(item -> keepName(item, tables))
-                                .toList())
-                        .mapExpressions(change)
-                : block.body();
+        UnaryOperator<Expr> change = expr -> expr.rewrite(node ->
+                node instanceof Expr.Star star && (isOwn || !star.relation().isEmpty()) ? exclude(star, tables) : node);
+        Query.Body body = block.body() instanceof Select select ? select.mapExpressions(change) : block.body();
         List<Order> keys =
                 Order.map(block.orderBy(), key -> key.equals(Mentions.ORDER_BY_ALL) ? key : change.apply(key));
         Query hidden = new Query(isOwn ? List.of() : block.ctes(), body, keys, block.limit())
@@ -247,32 +243,6 @@ final class HiddenColumns {
         return tables.stream()
                 .filter(table -> own.stream().noneMatch(other -> Identifiers.same(other.aliasName(), table.alias())))
                 .toList();
-    }
-
-    private Item keepName(Item item, List<Exposed> tables) {
-        boolean changes = item.value()
-                .nodes(Expr.Name.class)
-                .anyMatch(name -> !wholeRow(name, tables).equals(name));
-        if (!changes || !item.name().isEmpty() || item.value().contains(Expr.Star.class::isInstance)) {
-            return item;
-        }
-        return new Item(
-                item.value(), item.columnName().isEmpty() ? SqlPrinter.display(item.value()) : item.columnName());
-    }
-
-    private Expr wholeRow(Expr.Name name, List<Exposed> tables) {
-        String word = name.path().getFirst();
-        for (Exposed table : tables) {
-            if (name.path().size() == 1
-                    && Identifiers.same(word, table.alias())
-                    && !otherNames.contains(Identifiers.fold(word))) {
-                return Expr.Call.of("struct_pack")
-                        .withArguments(table.own().stream()
-                                .map(column -> new Item(Expr.Name.of(table.alias(), column), column))
-                                .toList());
-            }
-        }
-        return name;
     }
 
     private Expr exclude(Expr.Star star, List<Exposed> tables) {
@@ -310,7 +280,7 @@ final class HiddenColumns {
         throw refusal("a computed COLUMNS");
     }
 
-    private static TidewaterException refusal(String construct) {
+    static TidewaterException refusal(String construct) {
         return SqlErrors.invalid(
                 "_partition and _position cannot be combined with %s here; select them in a subquery", construct);
     }

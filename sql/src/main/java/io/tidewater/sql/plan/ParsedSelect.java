@@ -37,6 +37,7 @@ public final class ParsedSelect {
     private final int parameterCount;
     private final boolean joins;
     private final boolean makesDates;
+    private final boolean makesRows;
     private final boolean remembered;
     private int cteCount;
 
@@ -64,6 +65,7 @@ public final class ParsedSelect {
         joins = query.blocks()
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
         makesDates = query.allNodes().anyMatch(TextParameters::makesDate);
+        makesRows = query.allNodes().anyMatch(TextParameters::makesRow);
         query.blocks().forEach(this::findShapingParameters);
     }
 
@@ -77,6 +79,7 @@ public final class ParsedSelect {
         parameterCount = original.parameterCount;
         joins = original.joins;
         makesDates = original.makesDates;
+        makesRows = original.makesRows;
         remembered = false;
     }
 
@@ -109,6 +112,10 @@ public final class ParsedSelect {
 
     boolean makesDates() {
         return makesDates;
+    }
+
+    boolean makesRows() {
+        return makesRows;
     }
 
     /** Whether the same text will give this same object again, so that its plans are worth keeping. */

@@ -3,8 +3,10 @@ package io.tidewater.sql.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
@@ -14,10 +16,12 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +93,7 @@ public final class Planner {
     /** A plan that leaves aggregates and limits to the coordinator. Empty if it would hold for these values alone. */
     public Optional<Plan> planPlainly(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
-        return statement.shapingParameters().isEmpty()
+        return statement.shapingParameters().isEmpty() && !(statement.makesRows() && statement.parameterCount() > 0)
                 ? Optional.of(plan(new Shape(statement, Map.of(), sources, Set.of(), false), arguments, deadline))
                 : Optional.empty();
     }
@@ -107,10 +111,13 @@ public final class Planner {
             List<String> targets,
             Deadline deadline) {
         boolean hasDates = TextParameters.hasDates(statement, sources.values());
-        if (!TextParameters.areIn(given, hasDates)) {
+        Function<@Nullable Object, @Nullable Kind> kinds = statement.makesRows()
+                ? TextParameters::kindBesideRows
+                : value -> TextParameters.kindOf(value, hasDates);
+        if (given.stream().allMatch(value -> kinds.apply(value) == null)) {
             return statement;
         }
-        TextUses uses = new TextUses(statement.query(), given, arguments, hasDates);
+        TextUses uses = new TextUses(statement.query(), given, arguments, kinds);
         Supplier<Map<Integer, Reading>> settle = () -> uses.settle(new Binding(sources, deadline), targets);
         String signature = statement.isRemembered() ? uses.signature() : null;
         Map<Integer, Reading> found = signature != null && signature.length() <= MAX_CACHED_CHARS
@@ -155,9 +162,35 @@ public final class Planner {
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {
-        Query exposed = query.rewrite(block -> HiddenColumns.expose(block, sources, binder));
-        sources.forEach((name, source) -> binder.declare(name, source.columns()));
-        return exposed;
+        Query named = query.rewrite(block -> block.body() instanceof Select select
+                ? block.withBody(select.withFrom(select.from().rewrite(from -> withDistinctColumns(from, sources))))
+                : block);
+        return HiddenColumns.expose(named, sources, binder);
+    }
+
+    /** DuckDB gives a suffix to a table's column whose name an alias has taken, but refuses that of an input. */
+    private static Relation withDistinctColumns(Relation from, Map<String, Source> sources) {
+        if (!(from instanceof Relation.Table(List<String> path, Relation.Alias alias))) {
+            return from;
+        }
+        Source source = sources.get(path.getLast());
+        if (source == null || alias.columns().isEmpty()) {
+            return from;
+        }
+        List<String> written = new ArrayList<>(alias.columns());
+        source.columns().stream().skip(written.size()).forEach(column -> written.add(column.name()));
+        Set<String> taken = new HashSet<>();
+        List<String> names = new ArrayList<>();
+        for (String name : written) {
+            String free = name;
+            for (int suffix = 1; !taken.add(Identifiers.fold(free)); suffix++) {
+                free = name + "_" + suffix;
+            }
+            names.add(free);
+        }
+        return names.equals(written)
+                ? from
+                : new Relation.Table(path, new Relation.Alias(alias.name(), names, alias.sample()));
     }
 
     /** {@code EXISTS (SELECT * ...)} needs none of the columns that it seems to. */

@@ -4,6 +4,7 @@ import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class TextParameters {
         FRACTION,
         /** A time after midnight, in UTC or in no zone. */
         TIME,
+        /** A date or its midnight, which only a row can make DuckDB misread. */
+        DAY,
         TIME_WITH_OFFSET,
         /** Beside a date, this is how drivers spell that date. */
         MIDNIGHT_WITH_OFFSET
@@ -45,6 +48,8 @@ public final class TextParameters {
     private static final Pattern PAST_MIDNIGHT = Pattern.compile(
             "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(T|\\s++)(?=\\d\\d?:)[0:.]*+[1-9][\\d:.]*+ ?([-+][\\d:]++|[A-Za-z]\\S*+)?\\s*+");
 
+    private static final Pattern DAY = Pattern.compile("\\s*+\\d{4,6}[-/]\\d\\d?[-/]\\d\\d?([T\\s][0:.+\\sZ]*+)?");
+
     private TextParameters() {}
 
     /** Whether any value is such a text, in a statement that {@linkplain #hasDates has dates} or not. */
@@ -66,6 +71,14 @@ public final class TextParameters {
                 || Exprs.isCall(node, "last_day");
     }
 
+    /** A list of columns is compared as a row is. */
+    static boolean makesRow(Expr node) {
+        boolean isList = Exprs.isCall(node, "list_value") || Exprs.isOperation(node, Operator.ARRAY);
+        return Exprs.isCall(node, "row")
+                || Exprs.isCall(node, "struct_pack")
+                || (isList && node.contains(Expr.Name.class::isInstance));
+    }
+
     /** Null for a value that DuckDB cannot misread. */
     static @Nullable Kind kindOf(@Nullable Object value, boolean hasDates) {
         return switch (value) {
@@ -76,6 +89,12 @@ public final class TextParameters {
             case String text when hasDates && PAST_MIDNIGHT.matcher(text).matches() -> Kind.TIME;
             case null, default -> null;
         };
+    }
+
+    /** For a statement that builds rows. DuckDB compares a field with a text by making text of the field, so every spelling counts. */
+    static @Nullable Kind kindBesideRows(@Nullable Object value) {
+        Kind kind = kindOf(value, true);
+        return kind == null && value instanceof String text && DAY.matcher(text).matches() ? Kind.DAY : kind;
     }
 
     /** Empty if the text is needed both as it is and as a value. */
@@ -106,6 +125,11 @@ public final class TextParameters {
                     ? Reading.TYPED
                     : Reading.AS_GIVEN;
         }
+        if (kind == Kind.DAY) {
+            return to.how() == How.MET && (to.isTimestamp() || to.type().equals("DATE"))
+                    ? Reading.TYPED
+                    : Reading.AS_GIVEN;
+        }
         if (to.isTimestamp()) {
             if (kind == Kind.TIME) {
                 return to.how() == How.MET ? Reading.TYPED : Reading.AS_GIVEN;
@@ -129,7 +153,8 @@ public final class TextParameters {
 
     /** The date or the time of day of a time with an offset is the one that its text shows. */
     private static boolean needsText(Kind kind, Destination to) {
-        return to.how() != How.SHOWN && (to.type().equals("TEXT") || (kind != Kind.FRACTION && kind != Kind.TIME));
+        return to.how() != How.SHOWN
+                && (to.type().equals("TEXT") || kind == Kind.TIME_WITH_OFFSET || kind == Kind.MIDNIGHT_WITH_OFFSET);
     }
 
     static BigDecimal numberOf(Object fraction) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,7 +66,7 @@ final class TextUses {
 
     private final List<@Nullable Object> given;
     private final Arguments arguments;
-    private final boolean hasDates;
+    private final Function<@Nullable Object, @Nullable Kind> kinds;
     /** By use, a parameter or the empty string. */
     private final List<Expr> written = new ArrayList<>();
     /** By use, what it is an operand of. */
@@ -75,10 +76,14 @@ final class TextUses {
     /** The statement with {@code $n} for the use {@code n - 1}. */
     private final Query numbered;
 
-    TextUses(Query query, List<@Nullable Object> given, Arguments arguments, boolean hasDates) {
+    TextUses(
+            Query query,
+            List<@Nullable Object> given,
+            Arguments arguments,
+            Function<@Nullable Object, @Nullable Kind> kinds) {
         this.given = given;
         this.arguments = arguments;
-        this.hasDates = hasDates;
+        this.kinds = kinds;
         numbered = query.rewriteExpressions(node -> {
             if (useOf(node) >= 0 || node.equals(BLANK)) {
                 written.add(node);
@@ -153,7 +158,7 @@ final class TextUses {
         Search(Variants variants, List<Integer> open, Map<Integer, Reading> readings) {
             this.variants = variants;
             this.readings = readings;
-            Map<Expr, Expr> restored = new IdentityHashMap<>();
+            IdentityHashMap<Expr, Expr> restored = new IdentityHashMap<>();
             Map<Object, List<Integer>> byPlace = new LinkedHashMap<>();
             for (int use : open) {
                 Expr parent = parents.get(use);
@@ -235,8 +240,8 @@ final class TextUses {
                 for (int use : some.getFirst()) {
                     others.remove(use);
                     // Whether its operand has a zone is that function's whole meaning, so it is not guessed.
-                    boolean isOpen =
-                            kindOf(use) == Kind.TIME && Exprs.isCall(parents.getOrDefault(use, BLANK), "timezone");
+                    boolean isOpen = (kindOf(use) == Kind.TIME || kindOf(use) == Kind.DAY)
+                            && Exprs.isCall(parents.getOrDefault(use, BLANK), "timezone");
                     readings.put(use, isOpen ? Reading.AS_GIVEN : Reading.TYPED);
                 }
             }
@@ -287,8 +292,7 @@ final class TextUses {
         return kindsByParameter
                 .computeIfAbsent(
                         useOf(written.get(use)),
-                        index -> Optional.ofNullable(
-                                index < 0 ? null : TextParameters.kindOf(given.get(index), hasDates)))
+                        index -> Optional.ofNullable(index < 0 ? null : kinds.apply(given.get(index))))
                 .orElse(null);
     }
 

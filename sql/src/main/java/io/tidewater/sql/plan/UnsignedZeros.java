@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -8,9 +9,11 @@ import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,7 +23,14 @@ import java.util.stream.Stream;
  * {@link Step.Group} does.
  */
 final class UnsignedZeros {
-    private static final Pattern FLOATING = Pattern.compile("(REAL|FLOAT|DOUBLE)(\\[])*");
+    /**
+     * What a block can name outside itself.
+     *
+     * @param froms of the enclosing blocks, the innermost last
+     */
+    private record Outside(List<Query.Cte> ctes, List<Relation> froms) {}
+
+    private static final String ALIAS = "signed";
 
     private final Binder binder;
 
@@ -32,16 +42,15 @@ final class UnsignedZeros {
     static Query apply(Query query, List<Read> reads, List<ResultColumn> columns, Binder binder) {
         return Stream.concat(columns.stream(), reads.stream().flatMap(read -> read.columns().stream()))
                         .anyMatch(UnsignedZeros::isFloating)
-                ? new UnsignedZeros(binder).inWhole(query, List.of())
+                ? new UnsignedZeros(binder).inWhole(query, new Outside(List.of(), List.of()))
                 : query;
     }
 
-    private Query inWhole(Query block, List<Query.Cte> outerCtes) {
-        Query inner = inSubqueries(block, outerCtes, false);
-        Query changed = inItems(inner, outerCtes);
+    private Query inWhole(Query block, Outside outside) {
+        Query inner = inSubqueries(block, outside, false);
+        Query changed = inItems(inner, outside);
         boolean chooses = chooses(block);
-        // A correlated subquery does not bind alone, and stays as it is.
-        List<ResultColumn> columns = chooses || !changed.equals(inner) ? columnsOf(block, outerCtes) : List.of();
+        List<ResultColumn> columns = chooses || !changed.equals(inner) ? columnsOf(block, outside) : List.of();
         if (columns.isEmpty() || (changed.equals(inner) && columns.stream().noneMatch(UnsignedZeros::isFloating))) {
             return inner;
         }
@@ -56,46 +65,97 @@ final class UnsignedZeros {
         return Query.of(Select.of(items, derived(changed), null));
     }
 
-    /** An item can show the sign of an extreme in other ways, as {@code 1 / min(x)} does, or take it over a window. */
-    private Query inItems(Query block, List<Query.Cte> outerCtes) {
+    /** An item can show the sign of an extreme or a key in other ways, as {@code 1 / min(x)} does, or take it over a window. */
+    private Query inItems(Query block, Outside outside) {
         if (!(block.body() instanceof Select select) || select.distinctOn() != null) {
             return block;
         }
-        List<Expr> extremes = select.items().stream()
-                .map(Item::value)
-                .flatMap(value -> value instanceof Expr.Call ? value.children().stream() : Stream.of(value))
-                .flatMap(Expr::nodes)
-                .filter(UnsignedZeros::isExtreme)
-                .filter(node -> !node.contains(Expr.Star.class::isInstance))
-                .distinct()
-                .toList();
+        List<Expr> keys = keyColumns(select);
+        List<Expr> chosen = new ArrayList<>();
+        inParts(select, keys, node -> {
+            chosen.add(node);
+            return node;
+        });
         List<Item> probe = Stream.concat(
-                        select.items().stream(), extremes.stream().map(Item::of))
+                        select.items().stream(), chosen.stream().map(Item::of))
                 .toList();
         List<ResultColumn> types =
-                extremes.isEmpty() ? List.of() : columnsOf(block.withBody(select.withItems(probe)), outerCtes);
-        if (types.isEmpty()) {
-            return block;
+                chosen.isEmpty() ? List.of() : columnsOf(block.withBody(select.withItems(probe)), outside);
+        return types.isEmpty()
+                ? block
+                : block.withBody(inParts(
+                        select,
+                        keys,
+                        node -> unsigned(node, types.get(types.size() - chosen.size() + chosen.indexOf(node)))));
+    }
+
+    /** Replaces the extremes and the keys that are parts of items. */
+    private static Select inParts(Select select, List<Expr> keys, UnaryOperator<Expr> change) {
+        return select.withItems(Item.map(
+                select.items(),
+                value -> keys.contains(value) || (value instanceof Expr.Call && isExtreme(value))
+                        ? value
+                        : inParts(value, keys, change)));
+    }
+
+    private static Expr inParts(Expr node, List<Expr> keys, UnaryOperator<Expr> change) {
+        if (keys.contains(node) || (isExtreme(node) && !node.contains(Expr.Star.class::isInstance))) {
+            return change.apply(node);
         }
-        UnaryOperator<Expr> change = node -> extremes.contains(node)
-                ? unsigned(node, types.get(types.size() - extremes.size() + extremes.indexOf(node)))
-                : node;
-        return block.withBody(select.withItems(Item.map(select.items(), value -> value.rewrite(change))));
+        boolean hidesKeys = Functions.is(node, Functions.Kind.AGGREGATE)
+                || node instanceof Expr.Star
+                || Exprs.isOperation(node, Operator.GROUPING)
+                || Exprs.isOperation(node, Operator.LAMBDA);
+        return node.mapChildren(child -> inParts(child, hidesKeys ? List.of() : keys, change));
+    }
+
+    /** None unless all keys are columns, since an item that is itself a key must stay as it is. */
+    private static List<Expr> keyColumns(Select select) {
+        List<Item> items = select.items();
+        List<Expr> keys = new ArrayList<>();
+        for (Expr key : select.groupBy().keys()) {
+            OptionalInt place = Exprs.ordinal(key, items.size());
+            keys.add(place.isPresent() ? items.get(place.getAsInt()).value() : key);
+        }
+        boolean areColumns = items.stream().noneMatch(item -> item.value().contains(Expr.Star.class::isInstance))
+                && keys.stream()
+                        .allMatch(key -> key instanceof Expr.Name(List<String> path)
+                                && items.stream()
+                                        .allMatch(item -> item.value() instanceof Expr.Name
+                                                || !Identifiers.same(item.name(), path.getFirst())));
+        return areColumns ? keys : List.of();
     }
 
     /** The sides of a set operation keep their form if its ORDER BY names their expressions, or if it is recursive. */
-    private Query inSubqueries(Query block, List<Query.Cte> outerCtes, boolean isFixed) {
+    private Query inSubqueries(Query block, Outside outside, boolean isFixed) {
         List<Query.Cte> ctes = block.ctes();
         return block.mapQueries(inner -> {
             int own = ctes.stream().map(Query.Cte::query).toList().indexOf(inner);
-            List<Query.Cte> visible = Stream.concat(
-                            outerCtes.stream(), ctes.stream().limit(own < 0 ? ctes.size() : own))
-                    .toList();
+            Outside visible = new Outside(
+                    Stream.concat(outside.ctes().stream(), ctes.stream().limit(own < 0 ? ctes.size() : own))
+                            .toList(),
+                    Stream.concat(outside.froms().stream(), own < 0 ? seenBy(inner, block) : Stream.empty())
+                            .toList());
             boolean keepsForm = own < 0
                     ? block.body() instanceof Query.SetOperation && (isFixed || BlockPlanner.ordersByExpression(block))
                     : ctes.get(own).recursive();
             return keepsForm ? inSubqueries(inner, visible, true) : inWhole(inner, visible);
         });
+    }
+
+    /** A subquery in FROM sees the relations before it, and any other sees them all. */
+    private static Stream<Relation> seenBy(Query inner, Query block) {
+        if (!(block.body() instanceof Select select) || select.from() instanceof Relation.None) {
+            return Stream.empty();
+        }
+        List<Relation> all = Scope.visible(select.from());
+        List<Relation> before = all.stream()
+                .takeWhile(relation -> !(relation instanceof Relation.Derived derived
+                        && derived.query().equals(inner)))
+                .toList();
+        return before.size() == all.size()
+                ? Stream.of(select.from())
+                : before.stream().reduce(Relation.Join::cross).stream();
     }
 
     private static boolean isExtreme(Expr node) {
@@ -115,37 +175,37 @@ final class UnsignedZeros {
         };
     }
 
-    private List<ResultColumn> columnsOf(Query block, List<Query.Cte> ctes) {
-        Query whole = ctes.isEmpty()
-                ? block
-                : Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), derived(block), null))
-                        .withCtes(ctes);
-        return binder.columnsAlone(whole).orElse(List.of());
+    /** Empty if the block names a group or an item of an enclosing one. */
+    private List<ResultColumn> columnsOf(Query block, Outside outside) {
+        return bound(block, outside.ctes())
+                .or(() -> {
+                    Query joined = block;
+                    for (Relation from : outside.froms().reversed()) {
+                        Item own = Item.of(new Expr.Star(ALIAS, List.of(), List.of(), List.of(), false, null));
+                        joined = Query.of(Select.of(List.of(own), Relation.Join.cross(from, derived(joined)), null));
+                    }
+                    return outside.froms().isEmpty() ? Optional.empty() : bound(joined, outside.ctes());
+                })
+                .orElse(List.of());
+    }
+
+    private Optional<List<ResultColumn>> bound(Query block, List<Query.Cte> ctes) {
+        return binder.columnsAlone(
+                ctes.isEmpty()
+                        ? block
+                        : Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), derived(block), null))
+                                .withCtes(ctes));
     }
 
     private static Relation derived(Query block) {
-        return new Relation.Derived(block, Relation.Alias.of("signed"));
+        return new Relation.Derived(block, Relation.Alias.of(ALIAS));
     }
 
     private static Expr unsigned(Expr value, ResultColumn column) {
-        return isFloating(column) ? unsigned(value, column.sqlType()) : value;
-    }
-
-    private static Expr unsigned(Expr value, String type) {
-        if (type.endsWith("[]")) {
-            Expr element = Expr.Name.of("signed_element");
-            return Expr.Call.of(
-                    "list_transform",
-                    value,
-                    Operator.LAMBDA.of(element, unsigned(element, type.substring(0, type.length() - 2))));
-        }
-        return Operator.CASE.of(
-                Expr.Call.of("isnan", value),
-                Expr.Cast.of(Expr.Literal.of("NaN"), type),
-                Expr.Call.of("+", value, Expr.Literal.of(0)));
+        return Signs.removed(value, column.sqlType());
     }
 
     private static boolean isFloating(ResultColumn column) {
-        return FLOATING.matcher(column.sqlType()).matches();
+        return Signs.areIn(column.sqlType());
     }
 }

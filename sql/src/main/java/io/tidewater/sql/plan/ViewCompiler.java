@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.tree.Expr;
@@ -67,14 +68,24 @@ public final class ViewCompiler {
         Query written = Confinement.apply(parser.parse(view.sql(), deadline));
         Relation.Table named = tableOf(written);
         String alias = named.alias().orNamed(named.name()).name();
-        Select select = ((Select) written.body()).withFrom(Relation.Table.of(INPUT, alias));
+        Relation.Table rows = Relation.Table.of(INPUT, alias);
+        List<Column> then = table.schema(view.schemaVersion()).columns();
+        // No column that the view reads can be dropped or widened, but 0.3.0 did not count those of a star.
+        List<Column> fields = new ArrayList<>();
+        then.forEach(column -> table.schema()
+                .find(column.fieldId())
+                .ifPresent(
+                        now -> fields.add(new Column(column.fieldId(), column.name(), now.type(), column.nullable()))));
+        Binder binder = new Binder(engine, 0, List.of(), deadline);
+        binder.declare(INPUT, Results.columnsOf(fields));
+        Select whole = (Select) written.body();
+        Select select = whole.withFrom(rows)
+                .withWhere(Exprs.mapNullable(whole.where(), new ViewStars(rows, then, binder)::expand));
         Query block = written.withBody(select);
         requireIncremental(block, select);
 
-        List<Column> fields = new ArrayList<>(table.schema(view.schemaVersion()).columns());
         fields.addAll(List.of(Column.PARTITION, Column.POSITION));
         Source source = new Source.Table(table, fields);
-        Binder binder = new Binder(engine, 0, List.of(), deadline);
         binder.declare(INPUT, source.columns());
         requireDistinctNames(binder.describe(block).columns());
 
@@ -104,7 +115,7 @@ public final class ViewCompiler {
             NotPushable.unless(!(node instanceof Expr.Parameter), "it cannot have parameters or read the clock");
             NotPushable.unless(
                     !(node instanceof Expr.Star || node instanceof Expr.Positional),
-                    "it must name its columns, and cannot use *, COLUMNS or #n");
+                    "it must name its columns, and can use *, COLUMNS and #n only in WHERE");
             NotPushable.unless(
                     !(node instanceof Expr.Subquery || node instanceof Expr.Window),
                     "it cannot have subqueries or window functions");

@@ -98,24 +98,31 @@ public final class Coordinator implements SqlService, AutoCloseable {
     public <T> CompletableFuture<T> submit(
             QueryRequest request,
             Access access,
-            CompletableFuture<?> cancel,
+            CompletableFuture<?> abandoned,
             Executor threads,
             Function<QueryResult, T> reader) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        threads.execute(() -> new Submitted<>(begin(request, access, cancel), threads, reader, answer).run());
+        threads.execute(() -> new Submitted<>(log.begin(request, access), abandoned, threads, reader, answer).run());
         return answer;
     }
 
     /** A statement that is run again after each of its pauses. */
     private final class Submitted<T> implements Runnable {
         private final RunningQuery query;
+        private final CompletableFuture<?> abandoned;
         private final Executor threads;
         private final Function<QueryResult, T> reader;
         private final CompletableFuture<T> answer;
         private boolean writes;
 
-        Submitted(RunningQuery query, Executor threads, Function<QueryResult, T> reader, CompletableFuture<T> answer) {
+        Submitted(
+                RunningQuery query,
+                CompletableFuture<?> abandoned,
+                Executor threads,
+                Function<QueryResult, T> reader,
+                CompletableFuture<T> answer) {
             this.query = query;
+            this.abandoned = abandoned;
             this.threads = threads;
             this.reader = reader;
             this.answer = answer;
@@ -125,7 +132,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         public void run() {
             try {
                 answer.complete(reader.apply(guarded(query, _ -> {
-                    Command command = query.once(Command.class, () -> parse(query.sql()));
+                    Command command = query.once(Command.class, this::begin);
                     writes = command instanceof Command.Insert;
                     if (writes || command instanceof Command.Select) {
                         query.allowPauses(pauses);
@@ -137,6 +144,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
             } catch (Throwable e) {
                 answer.completeExceptionally(e);
             }
+        }
+
+        private Command begin() {
+            Command command = parse(query.sql());
+            if (command instanceof Command.Select || command instanceof Command.Explain) {
+                abandoned.thenRun(() -> query.end(RunningQuery.cancelled()));
+            }
+            return command;
         }
 
         /** Many can wake at once. They have been let in, so they wait for a thread. */

@@ -26,6 +26,7 @@ import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Definitions;
 import io.tidewater.sql.statement.PlainValues;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Parser;
@@ -36,6 +37,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +78,6 @@ final class Inserts {
     Rows evaluate(Command.Insert insert, RunningQuery query) {
         try {
             TableDefinition table = target(insert, query.access(), query.deadline());
-            query.addTables(List.of(table));
             List<Column> columns = columns(insert, table);
             RequestMemory memory = query.hold(pool.forGrowingRequest(), RequestMemory::close);
             Rows rows = memory.fit(
@@ -85,7 +86,10 @@ final class Inserts {
                                     query.sql().substring(insert.start()),
                                     BatchBuilder.forWrite(columns, memory::growTo),
                                     query.request().params()))
-                    .map(batch -> new Rows(table, batch, Token.of(List.of()), List.of()))
+                    .map(batch -> {
+                        query.addTables(List.of(table));
+                        return new Rows(table, batch, Token.of(List.of()), List.of());
+                    })
                     .orElseGet(() -> compute(insert, table, columns, query, memory));
             memory.shrinkTo(rows.batch().sizeBytes());
             return rows;
@@ -119,7 +123,8 @@ final class Inserts {
         List<String> targets = values.isPresent()
                 ? List.of()
                 : columns.stream().map(column -> column.type().toString()).toList();
-        Selects.Planned planned = selects.planSource(new ParsedSelect(values.orElse(source)), targets, query);
+        Selects.Planned planned =
+                selects.planSource(new ParsedSelect(values.orElse(source)), new Selects.Target(table, targets), query);
         if (values.isEmpty()) {
             requireWidth(planned.plan().columns().size(), columns);
         }
@@ -198,7 +203,7 @@ final class Inserts {
         if (value instanceof Expr.Literal literal) {
             return Expr.Literal.of(literal.equals(Expr.Literal.NULL));
         }
-        if (!(value instanceof Expr.Positional)) {
+        if (!value.contains(Inserts::mayMakeJson)) {
             return Operator.IS_NULL.of(value);
         }
         // JSON's null is a value, which a cast rightly makes NULL.
@@ -207,6 +212,15 @@ final class Inserts {
                 Operator.COALESCE.of(
                         Operator.TRY.of(Operator.IS_NULL.of(Expr.Cast.of(value, type))), Expr.Literal.of(false)),
                 Operator.IS_NULL.of(value));
+    }
+
+    private static boolean mayMakeJson(Expr node) {
+        return switch (node) {
+            case Expr.Positional _, Expr.Subquery _ -> true;
+            case Expr.Cast cast -> cast.type().toLowerCase(Locale.ROOT).contains("json");
+            case Expr.Call call -> call.name().contains("json");
+            default -> Exprs.isOperation(node, Operator.ARROW);
+        };
     }
 
     private static void requireWidth(int width, List<Column> columns) {

@@ -1,13 +1,13 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.plan.Arguments;
@@ -139,7 +139,7 @@ public final class Pruning {
             }
             return bounds;
         } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.INVALID_SQL) {
+            if (!QueryErrors.isDueToSql(e)) {
                 throw e;
             }
             // The query itself will report it, if it ever needs the value.

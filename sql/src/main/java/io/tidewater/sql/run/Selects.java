@@ -7,6 +7,7 @@ import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
@@ -38,6 +39,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a parsed SELECT through names, cuts, planning and admission, to a stream of rows. Any thread may call. */
@@ -46,6 +48,9 @@ final class Selects {
             "query.small_table_rows",
             100_000,
             "A table of up to this many rows may be broadcast in a join, and a scan of it counts as a short query");
+
+    /** Where a SELECT's rows are inserted, and the types that its columns are converted to, if it does not cast them itself. */
+    record Target(TableDefinition table, List<String> types) {}
 
     private final Engine engine;
     private final Readers readers;
@@ -87,7 +92,8 @@ final class Selects {
         private final Inputs inputs;
         private Plan plan;
 
-        private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, List<String> targets) {
+        private Planned(
+                ParsedSelect written, List<@Nullable Object> params, RunningQuery query, @Nullable Target target) {
             this.query = query;
             Deadline deadline = query.deadline();
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
@@ -100,12 +106,15 @@ final class Selects {
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
-            query.addTables(tables);
+            // All at once, since whoever may read the tables that are known so far may see the statement's text.
+            query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
+                    .toList());
             query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
             sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
-            statement = planner.settleTexts(parsed, sources, params, arguments, targets, deadline);
+            statement = planner.settleTexts(
+                    parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
             inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
@@ -180,7 +189,7 @@ final class Selects {
     }
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query.request().params(), query, List.of());
+        return new Planned(statement, query.request().params(), query, null);
     }
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
@@ -208,7 +217,7 @@ final class Selects {
             }
         } catch (TidewaterException e) {
             // The statement as written has the same fault, and its error will point into the user's own text.
-            if (e.code() != ErrorCode.INVALID_SQL) {
+            if (!QueryErrors.isDueToSql(e)) {
                 throw e;
             }
         }
@@ -222,7 +231,7 @@ final class Selects {
     /** If the statement suits trips, its next run will not come here. */
     private Planned planAndKeep(String sql, int start, List<@Nullable Object> params, RunningQuery query) {
         ParsedSelect written = parse(sql, start, query.deadline());
-        Planned planned = new Planned(written, params, query, List.of());
+        Planned planned = new Planned(written, params, query, null);
         if (ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
             keep(sql, written, planned.arguments, query.deadline());
         }
@@ -246,9 +255,9 @@ final class Selects {
         }
     }
 
-    /** For a SELECT whose columns are converted to these types before anyone sees them. */
-    Planned planSource(ParsedSelect statement, List<String> targets, RunningQuery query) {
-        return new Planned(statement, query.request().params(), query, targets);
+    /** For a SELECT whose columns are converted before anyone sees them. */
+    Planned planSource(ParsedSelect statement, Target target, RunningQuery query) {
+        return new Planned(statement, query.request().params(), query, target);
     }
 
     /** Under the current schema, and for any caller. */

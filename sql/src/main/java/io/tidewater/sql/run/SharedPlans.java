@@ -2,10 +2,10 @@ package io.tidewater.sql.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.cache.Memo;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Conditions.Condition;
 import io.tidewater.sql.plan.Literals;
@@ -61,7 +61,7 @@ final class SharedPlans {
             try {
                 return usesOf(planner.get());
             } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.INVALID_SQL) {
+                if (!QueryErrors.isDueToSql(e)) {
                     throw e;
                 }
                 return Optional.empty();

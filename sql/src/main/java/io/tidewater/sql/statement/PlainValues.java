@@ -7,6 +7,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Constants;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -93,6 +94,9 @@ public final class PlainValues {
             boolean isTime = type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
             return isTime ? inUtc != null && add(column, inUtc) : add(column, given);
         }
+        if ((value instanceof Double || value instanceof Float) && type.kind() == ColumnType.Kind.DECIMAL) {
+            return add(column, castToDecimal(((Number) value).doubleValue(), type.scale()));
+        }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
             // A whole number is cast exactly, and the column refuses any other.
             return type.equals(ColumnType.BIGINT) && add(column, new BigDecimal(((Number) value).doubleValue()));
@@ -113,12 +117,18 @@ public final class PlainValues {
         return parsed.isPresent();
     }
 
+    /** As DuckDB does it: the product is a double, which is then rounded. */
+    private static BigDecimal castToDecimal(double value, int scale) {
+        return new BigDecimal(value * Double.parseDouble("1e" + scale))
+                .setScale(0, RoundingMode.HALF_UP)
+                .movePointLeft(scale);
+    }
+
     /** A column takes a floating-point number by its printed digits, and CAST by its bits. They agree while the digits are few. */
     private static boolean castsByItsDigits(Number value, ColumnType type) {
         double limit = value instanceof Float ? 1e6 : 1e14;
         return switch (type.kind()) {
             case REAL, DOUBLE -> true;
-            case DECIMAL -> Math.abs(value.doubleValue()) * Math.pow(10, type.scale()) < limit;
             default -> Math.abs(value.doubleValue()) < limit;
         };
     }

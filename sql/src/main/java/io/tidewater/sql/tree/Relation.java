@@ -121,6 +121,10 @@ public sealed interface Relation {
             ASOF
         }
 
+        public static Relation cross(Relation left, Relation right) {
+            return new Join(left, right, Type.INNER, Match.CROSS, null, List.of());
+        }
+
         public Join withOn(@Nullable Expr condition) {
             return new Join(left, right, type, match, condition, using);
         }

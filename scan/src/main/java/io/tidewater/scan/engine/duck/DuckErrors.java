@@ -48,6 +48,8 @@ final class DuckErrors {
         if (message.startsWith("IO Error")) {
             return QueryErrors.of(ErrorCode.UNAVAILABLE, firstLine);
         }
-        return QueryErrors.of(ErrorCode.INVALID_SQL, message.startsWith("INTERNAL") ? firstLine : message);
+        return message.startsWith("INTERNAL")
+                ? QueryErrors.engineBug(firstLine)
+                : QueryErrors.of(ErrorCode.INVALID_SQL, message);
     }
 }

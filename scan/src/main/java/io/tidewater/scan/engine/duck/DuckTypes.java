@@ -30,7 +30,18 @@ final class DuckTypes {
             Map.entry(27, ColumnType.UUID),
             Map.entry(31, ColumnType.TIMESTAMPTZ));
 
+    /** Those that a parameter can have besides, and that clients have a form for. */
+    private static final Map<Integer, String> OF_PARAMETERS =
+            Map.of(2, "TINYINT", 3, "SMALLINT", 14, "TIME", 15, "INTERVAL");
+
     private DuckTypes() {}
+
+    /** Like {@link #take}, for a value that is never read from a vector. */
+    static @Nullable ResultColumn takeParameter(String name, long logicalType) {
+        String other = logicalType == 0 ? null : OF_PARAMETERS.get((int) Duck.GET_TYPE_ID.call(logicalType));
+        ResultColumn plain = take(name, logicalType);
+        return other == null ? plain : named(name, other);
+    }
 
     /** Destroys a logical type, and returns its column if its vectors can be copied as they are. */
     static @Nullable ResultColumn take(String name, long logicalType) {

@@ -103,7 +103,7 @@ final class Prepared implements AutoCloseable {
                 types.add(
                         new ResultColumn("$" + (types.size() + 1), ResultColumn.UNKNOWN_TYPE, ColumnType.TEXT, false));
             }
-            ResultColumn type = DuckTypes.take("$" + number, Duck.PARAM_LOGICAL_TYPE.call(handle, index));
+            ResultColumn type = DuckTypes.takeParameter("$" + number, Duck.PARAM_LOGICAL_TYPE.call(handle, index));
             types.set(number - 1, Objects.requireNonNullElse(type, types.get(number - 1)));
         }
         return types;

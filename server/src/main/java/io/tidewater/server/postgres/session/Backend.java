@@ -84,11 +84,11 @@ final class Backend {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
         Unrolled query = translate(sql.text(), declaredOids, parameters);
-        QueryResult result = atCut(
+        QueryResult result = Errors.whileReading(() -> atCut(
                 sql,
                 query.sql(),
                 deadline,
-                (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel));
+                (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel)));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
@@ -126,8 +126,9 @@ final class Backend {
         session.requireWritable("COPY FROM");
         session.startWork();
         Deadline deadline = deadline();
-        TableDefinition table =
-                deadline.await(services.tables().byName(name, deadline)).definition();
+        TableDefinition table = Errors.whileReading(
+                        () -> deadline.await(services.tables().byName(name, deadline)))
+                .definition();
         session.access().require(Access.Right.WRITE, table);
         awaitOwnWrites(_ -> ownWrites.size() > MAX_PENDING_WRITES, deadline);
         return table;
@@ -275,7 +276,7 @@ final class Backend {
     private Consumer<CompletableFuture<?>> waiter(Deadline deadline) {
         CompletableFuture<Void> cancel = session.currentWork();
         return work -> {
-            withGrace(deadline).await(CompletableFuture.anyOf(work, cancel));
+            Errors.whileReading(() -> withGrace(deadline).await(CompletableFuture.anyOf(work, cancel)));
             if (cancel.isDone()) {
                 throw Session.cancelled();
             }
@@ -347,7 +348,7 @@ final class Backend {
 
     private <T extends @Nullable Object> T explaining(Statement.Sql sql, Supplier<T> work) {
         try {
-            return work.get();
+            return Errors.whileReading(work);
         } catch (TidewaterException e) {
             throw explain(e, sql);
         }

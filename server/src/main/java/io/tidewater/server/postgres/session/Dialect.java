@@ -119,7 +119,9 @@ final class Dialect implements CatalogRewriter.Context {
                 && index < statement.values().size()
                 && statement.declaredOids().get(index) == PostgresType.TIMESTAMPTZ.oid()
                 && statement.values().get(index) instanceof String text
-                && !text.endsWith("+00");
+                && !text.endsWith("+00")
+                && !text.endsWith("+00:00")
+                && !text.endsWith("Z");
     }
 
     private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {

@@ -107,6 +107,11 @@ final class Rows {
                 || PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
             return actual;
         }
+        // A parameter of more digits than a DECIMAL has is a DOUBLE, which a numeric can hold.
+        if (PostgresType.of(shown.get(index)) == PostgresType.NUMERIC
+                && actual.type().equals(ColumnType.DOUBLE)) {
+            return actual;
+        }
         // PostgreSQL's numeric has no fixed scale, so a whole number keeps its own.
         boolean wholeAsNumeric = PostgresType.of(shown.get(index)) == PostgresType.NUMERIC
                 && actual.type().fitsIn(ColumnType.BIGINT);

@@ -174,7 +174,7 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
         if (isArray && is(lexemes, at - 2, "in")) {
             return new Membership(start, end, "", cast, "");
         }
-        boolean any = is(lexemes, at - 3, "=") && is(lexemes, at - 2, "any");
+        boolean any = (is(lexemes, at - 3, "=") || is(lexemes, at - 3, "==")) && is(lexemes, at - 2, "any");
         boolean none = (is(lexemes, at - 3, "<>") || is(lexemes, at - 3, "!=")) && is(lexemes, at - 2, "all");
         return any || none
                 ? new Membership(lexemes.get(at - 3).start(), end, any ? " IN (" : " NOT IN (", cast, "")

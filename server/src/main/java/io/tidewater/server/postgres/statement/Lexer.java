@@ -15,7 +15,7 @@ public final class Lexer {
     private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,5}+(?!\\d)");
     private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[A-Za-z_]\\w{0,62}+)?\\$");
     private static final Pattern NUMERIC_ESCAPE = Pattern.compile("[0-7]{1,3}|x\\p{XDigit}{1,2}|u\\p{XDigit}{4}");
-    private static final Pattern OPERATOR = Pattern.compile("::|!?~~?\\*?|[<>!]=|<>");
+    private static final Pattern OPERATOR = Pattern.compile("::|!?~~?\\*?|[<>!=]=|<>");
 
     private final String sql;
     private final Matcher matcher;
@@ -69,7 +69,7 @@ public final class Lexer {
             }
             return new Lexeme(Kind.WORD, sql.substring(start, next).toLowerCase(Locale.ROOT), start, next);
         }
-        if (":!~<>".indexOf(first) < 0 || !take(OPERATOR)) {
+        if (":!~<>=".indexOf(first) < 0 || !take(OPERATOR)) {
             next++;
         }
         return asWritten(Kind.SYMBOL, start);

@@ -2,6 +2,7 @@ package io.tidewater.server.postgres.types;
 
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
@@ -45,7 +46,13 @@ public final class BinaryFormat {
             case INT2 -> out.writeShort(column.intAt(row));
             case INT4, OID, FLOAT4 -> out.writeInt(column.intAt(row));
             case INT8, FLOAT8 -> out.writeLong(column.longAt(row));
-            case NUMERIC -> writeDecimal(column.decimalAt(row), out);
+            case NUMERIC -> {
+                if (column.type().equals(ColumnType.DOUBLE)) {
+                    writeDecimal(column.doubleAt(row), out);
+                } else {
+                    writeDecimal(column.decimalAt(row), out);
+                }
+            }
             case DATE -> out.writeInt((int) rebase(column.intAt(row), EPOCH_DAYS, Integer.MAX_VALUE));
             case TIMESTAMP, TIMESTAMPTZ -> out.writeLong(rebase(column.longAt(row), EPOCH_MICROS, Long.MAX_VALUE));
             case TIME, INTERVAL -> writeInterval(column.textAt(row), type == PostgresType.INTERVAL, out);
@@ -93,6 +100,16 @@ public final class BinaryFormat {
             throw SqlState.OUT_OF_RANGE.error("A date lies before the range of PostgreSQL's binary format");
         }
         return value - epoch;
+    }
+
+    private static void writeDecimal(double value, ByteBuf out) {
+        if (Double.isFinite(value)) {
+            BigDecimal digits = BigDecimal.valueOf(value);
+            writeDecimal(digits.setScale(Math.max(0, digits.scale())), out);
+        } else {
+            int sign = Double.isNaN(value) ? NOT_A_NUMBER : value > 0 ? INFINITE : NEGATIVE_INFINITE;
+            out.writeInt(0).writeShort(sign).writeShort(0);
+        }
     }
 
     private static void writeDecimal(BigDecimal value, ByteBuf out) {

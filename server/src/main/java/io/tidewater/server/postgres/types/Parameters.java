@@ -1,10 +1,13 @@
 package io.tidewater.server.postgres.types;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.TimeText;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,9 +24,9 @@ public final class Parameters {
     private static final int MAX_NUMBER_CHARS = 1_000;
     private static final int DATE_CHARS = "2027-01-05".length();
 
-    /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
     private static final int MAX_DECIMAL_DIGITS = 38;
 
+    /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
@@ -43,16 +46,29 @@ public final class Parameters {
         boolean ambiguous = declaredOid == UNSPECIFIED
                 && (text.startsWith("\\x") || text.startsWith("{") || withOffset(text) != null);
         int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
+        if (declaredOid == PostgresType.TIMESTAMPTZ.oid()
+                && TextValues.asParameter(text) instanceof TimeText(String _, String inUtc)
+                && inUtc != null) {
+            // As in binary, so that an INSERT can store it without a cast.
+            return Instant.parse(inUtc);
+        }
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
                 .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
     }
 
-    /** asyncpg sends a float for a {@code numeric} with all the digits of its bits. Where no DECIMAL holds those, its printed ones do. */
+    /**
+     * A number that no DECIMAL holds is a DOUBLE. But asyncpg sends a float for a {@code numeric} with all the digits of its bits, and
+     * then its printed ones stand for it.
+     */
     private static Object shortened(Object value) {
-        return value instanceof BigDecimal number
-                        && Math.max(number.precision(), number.scale()) > MAX_DECIMAL_DIGITS
-                        && Double.isFinite(number.doubleValue())
+        if (!(value instanceof BigDecimal number) || !Double.isFinite(number.doubleValue())) {
+            return value;
+        }
+        if ((long) number.precision() - number.scale() > MAX_DECIMAL_DIGITS) {
+            return number.doubleValue();
+        }
+        return Math.max(number.precision(), number.scale()) > MAX_DECIMAL_DIGITS
                         && number.compareTo(new BigDecimal(number.doubleValue())) == 0
                 ? BigDecimal.valueOf(number.doubleValue())
                 : value;
@@ -98,7 +114,7 @@ public final class Parameters {
             case INT2, INT4, INT8, OID -> Long.parseLong(text.strip());
             case FLOAT4 -> (float) parseFloating(text.strip());
             case FLOAT8 -> parseFloating(text.strip());
-            case NUMERIC -> parseDecimal(text.strip());
+            case NUMERIC -> shortened(parseDecimal(text.strip()));
             case BYTEA -> TextFormat.parseBytes(text);
             case DATE, TIMESTAMP -> {
                 Matcher zoned = withOffset(text);

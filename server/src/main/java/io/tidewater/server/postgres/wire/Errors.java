@@ -3,11 +3,14 @@ package io.tidewater.server.postgres.wire;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.server.service.Refusals;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Gives Tidewater's errors their SQLSTATE and position. */
 public final class Errors {
@@ -54,6 +57,17 @@ public final class Errors {
         }
         Long millis = Refusals.withHint(problem).retryAfterMillis();
         return millis == null ? error : error.withDetail("Retry after %d ms.".formatted(millis));
+    }
+
+    /** A call between nodes that broke off has an unknown outcome, whatever it was for. Work that writes nothing must not pass that on. */
+    public static <T extends @Nullable Object> T whileReading(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (TidewaterException e) {
+            throw e.problem().outcome() == null
+                    ? e
+                    : new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+        }
     }
 
     private static SqlState stateOf(Problem problem) {
