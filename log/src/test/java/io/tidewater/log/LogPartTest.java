@@ -443,8 +443,11 @@ class LogPartTest {
                         .status(new StatusRequest(TABLE, "p", sequence, 0, 30_000))
                         .handle((answer, failure) -> {
                             status.set(answer);
-                            return answer != null
-                                    || TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE;
+                            if (answer == null) {
+                                assertThat(TidewaterException.from(failure))
+                                        .hasMessageContaining("cannot reach a quorum");
+                            }
+                            return answer != null;
                         })
                         .join());
         return status.get();
