@@ -167,7 +167,20 @@ public final class Stages implements Cuts {
     @Override
     public CompletableFuture<Cut> watermarkBeyond(
             long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline) {
-        return progress(tableId, deadline)
+        CompletableFuture<Cut> beyond = new CompletableFuture<>();
+        lookBeyond(tableId, stage, positions, wait, deadline, beyond);
+        return beyond;
+    }
+
+    /** Looks again after each change, until {@code beyond} has its cut or is cancelled. */
+    private void lookBeyond(
+            long tableId,
+            String stage,
+            long @Nullable [] positions,
+            Deadline wait,
+            Deadline deadline,
+            CompletableFuture<Cut> beyond) {
+        progress(tableId, deadline)
                 .thenComposeAsync(
                         seen -> {
                             Token token = Objects.requireNonNull(
@@ -175,7 +188,8 @@ public final class Stages implements Cuts {
                                     .token();
                             Cut cut = token == null ? null : token.cuts().getFirst();
                             if (cut != null && (wait.hasPassed() || hasRowsBeyond(cut, positions))) {
-                                return CompletableFuture.completedFuture(cut);
+                                beyond.complete(cut);
+                                return CompletableFuture.<Void>completedFuture(null);
                             }
                             if (wait.hasPassed()) {
                                 throw new TidewaterException(
@@ -184,11 +198,18 @@ public final class Stages implements Cuts {
                             }
                             // A figure can become provable without any stage moving.
                             return awaitChange(
-                                            seen,
-                                            wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS))
-                                    .thenCompose(_ -> watermarkBeyond(tableId, stage, positions, wait, deadline));
+                                    seen, wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS));
                         },
-                        executor);
+                        executor)
+                .thenRun(() -> {
+                    if (!beyond.isDone()) {
+                        lookBeyond(tableId, stage, positions, wait, deadline, beyond);
+                    }
+                })
+                .exceptionally(failure -> {
+                    beyond.completeExceptionally(failure);
+                    return null;
+                });
     }
 
     private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {

@@ -9,6 +9,10 @@ import io.tidewater.core.Checksums;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Records;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 
 /** What a client of each protocol sends, as bytes, so that a test can stop anywhere in them. */
@@ -60,6 +64,20 @@ final class Scripts {
 
     static byte[] postgresQuery(String sql) {
         return postgresMessage('Q', sql + "\0");
+    }
+
+    /** Returns all that it has read, which ends with this text. It reads nothing beyond. */
+    static String readUntil(Socket socket, String end) throws IOException {
+        InputStream in = socket.getInputStream();
+        StringBuilder text = new StringBuilder();
+        while (text.indexOf(end, text.length() - end.length()) < 0) {
+            int next = in.read();
+            if (next < 0) {
+                throw new EOFException("The node hung up after: " + text);
+            }
+            text.append((char) next);
+        }
+        return text.toString();
     }
 
     static byte[] join(byte[]... parts) {

@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import static io.tidewater.server.Conversation.HTTP;
+import static io.tidewater.server.Conversation.NATIVE;
+import static io.tidewater.server.Conversation.POSTGRES;
 import static io.tidewater.server.InProcessCluster.eventually;
 import static io.tidewater.server.Scripts.httpGet;
 import static io.tidewater.server.Scripts.httpHead;
@@ -10,6 +13,7 @@ import static io.tidewater.server.Scripts.nativeHello;
 import static io.tidewater.server.Scripts.postgresMessage;
 import static io.tidewater.server.Scripts.postgresQuery;
 import static io.tidewater.server.Scripts.postgresStartup;
+import static io.tidewater.server.Scripts.readUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +21,6 @@ import io.tidewater.core.Level;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.QueryRequest;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -41,9 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Clients that stop sending or reading, and stay connected. Whatever they held comes back. */
 class StalledClientsTest {
     private static final long SEED = Long.getLong("tidewater.seed", 1);
-    private static final int HTTP = 0;
-    private static final int NATIVE = 1;
-    private static final int POSTGRES = 2;
     private static final String ROWS = ("x".repeat(999) + "\n").repeat(1_500);
     private static final String LARGE_RESULT = "SELECT repeat('x', 1000000) FROM numbers";
 
@@ -250,17 +250,6 @@ class StalledClientsTest {
         } catch (SocketException _) {
             // A reset is a drop too.
         }
-    }
-
-    private static String readUntil(Socket socket, String end) throws IOException {
-        InputStream in = socket.getInputStream();
-        StringBuilder text = new StringBuilder();
-        while (text.indexOf(end) < 0) {
-            int next = in.read();
-            assertThat(next).as(text.toString()).isNotNegative();
-            text.append((char) next);
-        }
-        return text.toString();
     }
 
     private static byte[] repeated(int count, byte[] bytes) {

@@ -36,7 +36,10 @@ public interface Cuts {
         return CompletableFuture.completedFuture(token);
     }
 
-    /** A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends. */
+    /**
+     * A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends.
+     * A caller that loses interest completes the result, which ends the asking.
+     */
     CompletableFuture<Cut> watermarkBeyond(
             long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
 

@@ -68,7 +68,9 @@ final class Snapshot {
             if (!query.canPause()) {
                 throw new TidewaterException(ErrorCode.OVERLOADED, "This node has too many statements that wait");
             }
-            return readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline());
+            return query.hold(
+                    readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()),
+                    looking -> looking.completeExceptionally(query.reasonOr(RunningQuery.cancelled())));
         });
         query.pauseFor(beyond);
         Cut end = query.await(beyond);
