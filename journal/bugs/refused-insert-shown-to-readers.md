@@ -6,7 +6,8 @@
 
 **Cause.** A statement is shown to those who may read all its tables. The target was noted first, and the sources only once they were allowed.
 
-**Fix.** The target is noted together with the sources.
+**Fix.** The target is noted together with the sources. A second tester saw that system tables did not count either, so a statement that
+reads one now notes no tables.
 
 **Cost.** An INSERT that fails before its sources are known lists no tables, and only admins see it, as with a SELECT.
 

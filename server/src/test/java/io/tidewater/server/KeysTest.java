@@ -166,6 +166,8 @@ class KeysTest {
         String writer = key("clerk", "write", "summary");
         expect(false, sql(writer, "INSERT INTO summary SELECT id FROM salaries WHERE id = 123454321"));
         sql(writer, "INSERT INTO summary VALUES (777)").ok();
+        sql(ADMIN, "SELECT count(*) FROM summary, system.tables WHERE id = 123454321")
+                .ok();
 
         assertThat(sql(key("guest", "read", "summary"), "SELECT sql FROM system.queries")
                         .ok()

@@ -2,7 +2,13 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
@@ -12,6 +18,8 @@ import java.sql.Types;
 import java.time.OffsetDateTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parameters that the statement casts. */
 class PostgresCastsTest extends PostgresFixture {
@@ -72,6 +80,72 @@ class PostgresCastsTest extends PostgresFixture {
         }
         assertThat(run("SELECT ts, tz = ts, count(*) FROM stamped GROUP BY ALL"))
                 .containsExactly("2027-01-04 23:00:00|t|" + rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b = '\\x0102' AND s = '\\x0102'",
+                "b = CAST('\\x0102' AS bytea) AND b = bytea '\\x0102' AND b IN ('\\x03', '\\x0102')",
+                "b = ANY('{\"\\\\x0102\",NULL}'::bytea[])",
+                "price = ANY('{0.00012,70000}'::numeric[]) AND len('{}'::numeric[]) = 0",
+                "price = '.00012'::numeric AND price = '+0.00012'::decimal AND price = 0.00012::numeric",
+                "price = CAST('0.00012' AS numeric) AND price = numeric '0.00012'",
+                "float '0.1234567890123' = 0.1234567890123e0",
+                "E'Z\\u00fcrich \\U0001F600\\u0027\\\\u0041' = 'Zürich \uD83D\uDE00''\\u0041'"
+            })
+    void aConstantMeansWhatItDoesInPostgres(String condition) throws SQLException {
+        run("CREATE TABLE IF NOT EXISTS spelled (b BLOB, s TEXT, price DECIMAL(20,8))");
+        run("INSERT INTO spelled VALUES ('\\x0102', '\\x0102', 0.00012)");
+        assertThat(run("SELECT DISTINCT octet_length(b), length(s) FROM spelled WHERE " + condition))
+                .containsExactly("2|6");
+    }
+
+    @Test
+    void aParameterKeepsItsScaleInEverySpellingOfItsCast() throws SQLException {
+        assertThat(withText("SELECT CAST(? AS numeric)", "0.00012")).containsExactly("0.00012");
+        run("CREATE TABLE rates (rate DECIMAL(20,8))");
+        withText("INSERT INTO rates SELECT unnest(?::numeric[])", "{0.00012,7}");
+        withText("INSERT INTO rates SELECT unnest(?::float[])", "{1234567.125}");
+        assertThat(run("FROM rates ORDER BY 1")).containsExactly("0.00012000", "7.00000000", "1234567.12500000");
+    }
+
+    @Test
+    void anIntervalHasPostgresText() throws SQLException {
+        assertThat(run("SELECT INTERVAL '14 months 20 days'")).containsExactly("1 year 2 mons 20 days");
+    }
+
+    /** Like asyncpg, this client asks for the types once. */
+    @Test
+    void aStatementMustBePreparedAgainOnceItsParametersTypeHasChanged() throws SQLException, IOException {
+        run("CREATE TABLE widened (n INTEGER, wh REAL)");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0) + 2)) {
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            exchange(in, out, "\0\0\3\0\0user\0tidewater\0\0");
+            exchange(in, out, "Ps\0INSERT INTO widened VALUES ($1, $2)\0\0\0", "DSs\0", "S");
+            String[] insert = {"B\0s\0\0\0\0\2\0\0\0\0011\0\0\0\0012\0\0", "E\0\0\0\0\0", "S"};
+
+            run("ALTER TABLE widened ALTER COLUMN n TYPE BIGINT");
+            assertThat(exchange(in, out, insert)).contains("INSERT 0 1");
+            run("ALTER TABLE widened ALTER COLUMN wh TYPE DOUBLE");
+            assertThat(exchange(in, out, insert)).contains("RevalidateCachedQuery");
+        }
+    }
+
+    /** Each message starts with its type, which is zero for the first. Returns the answers up to ReadyForQuery. */
+    private static String exchange(DataInputStream in, DataOutputStream out, String... messages) throws IOException {
+        for (String message : messages) {
+            out.writeBytes(message.startsWith("\0") ? "" : message.substring(0, 1));
+            out.writeInt(message.length() + 3);
+            out.writeBytes(message.substring(1));
+        }
+        StringBuilder answers = new StringBuilder();
+        for (int type = 0; type != 'Z'; ) {
+            type = in.readByte();
+            answers.append(new String(in.readNBytes(in.readInt() - 4), StandardCharsets.ISO_8859_1));
+        }
+        return answers.toString();
     }
 
     /** pgJDBC sends its first question mark as {@code $1}, so the statement can use that again. */

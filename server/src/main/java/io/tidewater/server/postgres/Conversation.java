@@ -152,6 +152,7 @@ final class Conversation {
         List<Optional<ByteBuffer>> values = message.list(() -> Optional.ofNullable(message.value()));
         List<Boolean> resultFormats = formats(message);
         message.end();
+        runner.requireCurrent(prepared);
         boolean[] binary = RowEncoder.spread(formats, values.size());
         List<@Nullable Object> parameters = new ArrayList<>();
         long elements = 0;

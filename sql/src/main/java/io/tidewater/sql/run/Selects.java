@@ -106,9 +106,13 @@ final class Selects {
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
-            // All at once, since whoever may read the tables that are known so far may see the statement's text.
-            query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
-                    .toList());
+            // Whoever may read all the tables that are noted may see the statement and its error. So they are noted at
+            // once, and
+            // only if it reads no system table, whose rows are the caller's own.
+            if (entries.size() == parsed.references().size()) {
+                query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
+                        .toList());
+            }
             query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);

@@ -64,10 +64,15 @@ final class Backend {
         return lastCut;
     }
 
+    /** It changes with any table's definition. */
+    long version() {
+        return services.cluster().state().version();
+    }
+
     SqlService.Description describe(Statement.Sql sql, List<Integer> declaredOids, boolean isRead) {
         Access access = session.access();
         Translations.Known known = isRead ? translations.of(sql.text(), declaredOids) : new Translations.Known();
-        long version = services.cluster().state().version();
+        long version = version();
         if (known.description != null && known.version == version) {
             return known.description;
         }

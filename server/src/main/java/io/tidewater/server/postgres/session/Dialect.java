@@ -1,12 +1,14 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.catalog.CatalogRewriter;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.spi.cluster.Cluster;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,11 +23,8 @@ import java.util.stream.Stream;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern HEX_BYTES = Pattern.compile("\\\\x\\p{XDigit}*+");
-    private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d\\d?)?");
-    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|float");
-    private static final int CAST_LEXEMES = 3;
-    private static final int BARE_SCALE = 3;
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|numeric|decimal|\\[]");
+    private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final int MAX_PRECISION = 38;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
     private static final int MAX_DEPTH = 200;
@@ -44,7 +43,7 @@ final class Dialect implements CatalogRewriter.Context {
         String sql = statement.sql();
         consulted = false;
         return CatalogRewriter.rewrite(
-                MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet()) : sql, this);
+                MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet(), true) : sql, this);
     }
 
     /** Whether the last {@link #query} depended on its text and declared types alone. */
@@ -59,7 +58,7 @@ final class Dialect implements CatalogRewriter.Context {
             return sql;
         }
         List<Lexeme> lexemes = Lexer.all(sql);
-        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
+        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement), false);
     }
 
     @Override
@@ -124,41 +123,107 @@ final class Dialect implements CatalogRewriter.Context {
                 && !text.endsWith("Z");
     }
 
-    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
+    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast, boolean isRead) {
         String sql = statement.sql();
+        BitSet bytes = untypedBytes(statement, lexemes, isRead);
         StringBuilder result = new StringBuilder();
         int copied = 0;
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
-            int last = index;
-            Optional<String> replacement;
-            if (keepsItsScale(lexemes, index, statement)) {
-                replacement = Optional.of("coalesce(%s, NULL::DECIMAL(1,0))".formatted(lexeme.value()));
-                last += CAST_LEXEMES - 1;
-            } else if (isCastToNumeric(lexemes, index) && !isCastFirst(lexeme, statement)) {
-                consulted = true;
-                replacement = withAllItsDigits(lexeme, statement);
-                last += CAST_LEXEMES - 1;
-            } else if (lexeme.kind() == Lexeme.Kind.PARAMETER) {
-                replacement = typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
-            } else if (isFloat(lexemes, index)) {
-                replacement = Optional.of("DOUBLE");
-            } else {
-                replacement = literal(lexemes.subList(index, lexemes.size()));
-                last += CAST_LEXEMES - 1;
+            Casts.Cast cast = Casts.of(lexemes, index);
+            Optional<String> whole = cast == null || lexemes.get(cast.first()).start() < copied
+                    ? Optional.empty()
+                    : respell(lexeme, cast, statement);
+            if (cast != null && whole.isPresent()) {
+                result.append(sql, copied, lexemes.get(cast.first()).start())
+                        .append(' ')
+                        .append(whole.get())
+                        .append(' ');
+                index = cast.last();
+                copied = lexemes.get(index).end();
+                continue;
             }
+            Optional<String> replacement = switch (lexeme.kind()) {
+                case PARAMETER -> typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
+                case STRING ->
+                    bytes.get(index)
+                            ? Optional.of(Casts.bytes(lexeme.value()))
+                            : Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end()));
+                default -> isFloat(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
+            };
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());
-                copied = lexemes.get(last).end();
-                index = last;
+                copied = lexeme.end();
             }
         }
         return result.append(sql, copied, sql.length()).toString();
     }
 
+    /** DuckDB's bare {@code numeric} has three places. A decimal needs no cast, but only some decimal type for when it is described. */
+    private Optional<String> respell(Lexeme operand, Casts.Cast cast, Unrolled statement) {
+        if (operand.kind() != Lexeme.Kind.PARAMETER) {
+            return Casts.respell(operand, cast);
+        }
+        int index = operand.parameterNumber() - 1;
+        if (index < 0
+                || cast.isArray()
+                || !cast.isToNumeric()
+                || typed(operand, statement.declaredOids()).isPresent()) {
+            return Optional.empty();
+        }
+        if (index < statement.declaredOids().size()
+                && statement.declaredOids().get(index) == PostgresType.NUMERIC.oid()) {
+            return Optional.of("coalesce(%s, NULL::DECIMAL(1,0))".formatted(operand.value()));
+        }
+        consulted = true;
+        int scale = index < statement.values().size() && statement.values().get(index) instanceof String text
+                ? Casts.scaleOf(text)
+                : 0;
+        return scale <= Casts.BARE_SCALE || scale > MAX_PRECISION
+                ? Optional.empty()
+                : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(operand.value(), MAX_PRECISION, scale));
+    }
+
+    /** The places of the strings such as {@code '\x0102'} that have no cast, and stand where a parameter would be a {@code bytea}. */
+    private BitSet untypedBytes(Unrolled statement, List<Lexeme> lexemes, boolean isRead) {
+        int[] places = IntStream.range(0, lexemes.size())
+                .filter(at -> Casts.isHex(lexemes.get(at)) && Casts.of(lexemes, at) == null)
+                .toArray();
+        BitSet bytes = new BitSet();
+        if (places.length == 0) {
+            return bytes;
+        }
+        int taken = lexemes.stream()
+                .filter(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
+                .mapToInt(Lexeme::parameterNumber)
+                .max()
+                .orElse(0);
+        StringBuilder open = new StringBuilder();
+        int copied = 0;
+        for (int index = 0; index < places.length; index++) {
+            Lexeme string = lexemes.get(places[index]);
+            open.append(statement.sql(), copied, string.start()).append(" $%d ".formatted(taken + index + 1));
+            copied = string.end();
+        }
+        String sql =
+                open.append(statement.sql(), copied, statement.sql().length()).toString();
+        try {
+            List<ResultColumn> types = session.backend()
+                    .describe(new Statement.Sql(sql, 0, sql.length()), statement.declaredOids(), isRead)
+                    .parameters();
+            for (int index = 0; index < places.length && taken + index < types.size(); index++) {
+                bytes.set(places[index], Parameters.oidOf(types.get(taken + index)) == PostgresType.BYTEA.oid());
+            }
+        } catch (PostgresException _) {
+            // No parameter can stand there, or the statement has a fault that it will report itself.
+        }
+        consulted = true;
+        return bytes;
+    }
+
     /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */
     static List<Integer> withNumericCasts(String sql, List<Integer> declaredOids) {
-        if (!sql.contains("::") || !sql.contains("$")) {
+        if (!sql.contains("$") || !NUMERIC.matcher(sql).find()) {
             return declaredOids;
         }
         List<Integer> oids = new ArrayList<>(declaredOids);
@@ -180,39 +245,9 @@ final class Dialect implements CatalogRewriter.Context {
         return oids;
     }
 
-    /** DuckDB's bare {@code numeric} has three places. A decimal needs no cast, but only some decimal type for when it is described. */
-    private static boolean keepsItsScale(List<Lexeme> lexemes, int at, Unrolled statement) {
-        if (!isCastToNumeric(lexemes, at)) {
-            return false;
-        }
-        int index = lexemes.get(at).parameterNumber() - 1;
-        return index < statement.declaredOids().size()
-                && statement.declaredOids().get(index) == PostgresType.NUMERIC.oid();
-    }
-
-    private static boolean isCastFirst(Lexeme parameter, Unrolled statement) {
-        return typed(parameter, statement.declaredOids()).isPresent();
-    }
-
-    /** The cast of a text to {@code numeric}, if the text has more places than DuckDB's bare one. */
-    private static Optional<String> withAllItsDigits(Lexeme parameter, Unrolled statement) {
-        int index = parameter.parameterNumber() - 1;
-        int scale = index < statement.values().size()
-                        && statement.values().get(index) instanceof String text
-                        && DECIMAL.matcher(text).matches()
-                ? new BigDecimal(text).scale()
-                : 0;
-        return scale <= BARE_SCALE || scale > MAX_PRECISION
-                ? Optional.empty()
-                : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(parameter.value(), MAX_PRECISION, scale));
-    }
-
     private static boolean isCastToNumeric(List<Lexeme> lexemes, int at) {
-        return lexemes.get(at).kind() == Lexeme.Kind.PARAMETER
-                && lexemes.get(at).parameterNumber() > 0
-                && is(lexemes, at + 1, "::")
-                && is(lexemes, at + 2, "numeric", "decimal")
-                && !is(lexemes, at + 3, "(", "[");
+        Casts.Cast cast = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER ? Casts.of(lexemes, at) : null;
+        return cast != null && lexemes.get(at).parameterNumber() > 0 && cast.isToNumeric() && !cast.isArray();
     }
 
     /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. It is a type in a cast, and after a new column's name. */
@@ -248,40 +283,5 @@ final class Dialect implements CatalogRewriter.Context {
                 ? Optional.empty()
                 : Parameters.castFor(declaredOids.get(index))
                         .map(type -> "CAST(%s AS %s)".formatted(parameter.value(), type));
-    }
-
-    /**
-     * Drivers spell values as strings with casts, three of which DuckDB would misread: <code>'{a}'::text[]</code> as no list,
-     * {@code '\x0102'::bytea} as one byte
-     * and two digits, and {@code '0.0001'::numeric} as a decimal with three places.
-     */
-    private static Optional<String> literal(List<Lexeme> rest) {
-        if (rest.size() < CAST_LEXEMES
-                || rest.getFirst().kind() != Lexeme.Kind.STRING
-                || !rest.get(1).is("::")
-                || (rest.size() > CAST_LEXEMES && rest.get(CAST_LEXEMES).is("("))) {
-            return Optional.empty();
-        }
-        String text = rest.getFirst().value();
-        if (text.startsWith("{")
-                && rest.get(2).kind() == Lexeme.Kind.WORD
-                && rest.size() > CAST_LEXEMES
-                && rest.get(CAST_LEXEMES).is("[")) {
-            return Optional.of(Parameters.elementsOf(text).stream()
-                    .map(element -> element == null ? "NULL" : Lexer.quote(element.toString()))
-                    .collect(Collectors.joining(
-                            ", ",
-                            "[",
-                            "]::"
-                                    + (rest.get(2).is("float")
-                                            ? "DOUBLE"
-                                            : rest.get(2).value()))));
-        }
-        if (rest.get(2).is("bytea") && HEX_BYTES.matcher(text).matches()) {
-            return Optional.of("from_hex('%s')".formatted(text.substring(2)));
-        }
-        return rest.get(2).is("numeric") && DECIMAL.matcher(text).matches()
-                ? Optional.of("(%s)".formatted(new BigDecimal(text).toPlainString()))
-                : Optional.empty();
     }
 }

@@ -16,6 +16,9 @@ public final class Prepared {
     @Nullable
     List<Integer> parameterOids;
 
+    /** Of the cluster's state, before the parameters' types were last found. */
+    long version;
+
     /** A client that has been told the columns once may read every later result by them. */
     @Nullable
     List<ResultColumn> promised;
@@ -26,7 +29,9 @@ public final class Prepared {
             case Statement.Read(Statement.Sql sql) ->
                 Dialect.withNumericCasts(sql.text(), Unrolled.withArrayCasts(sql.text(), declaredOids));
             case Statement.Change change ->
-                Dialect.withNumericCasts(change.sql().text(), declaredOids);
+                Dialect.withNumericCasts(
+                        change.sql().text(),
+                        Unrolled.withArrayCasts(change.sql().text(), declaredOids));
             default -> declaredOids;
         };
     }

@@ -6,10 +6,12 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.SqlService;
 import java.io.IOException;
@@ -24,6 +26,10 @@ import java.util.stream.Stream;
 
 /** Describes and carries out a session's statements, and sends their results. */
 public final class Runner {
+    private static final List<List<Integer>> EXACT_CHANGES = List.of(
+            List.of(PostgresType.INT4.oid(), PostgresType.INT8.oid()),
+            List.of(PostgresType.INT4.arrayOid(), PostgresType.INT8.arrayOid()));
+
     private final Session session;
     private final Backend backend;
     private final MessageWriter out;
@@ -50,6 +56,29 @@ public final class Runner {
             analyze(prepared);
         }
         return Objects.requireNonNull(prepared.parameterOids);
+    }
+
+    /**
+     * A driver goes on converting its values to the types that it was once told, so it must prepare the statement again if a table has
+     * changed them. A whole number stays right in a wider column.
+     */
+    public void requireCurrent(Prepared prepared) {
+        List<Integer> told = prepared.parameterOids;
+        if (told == null || told.equals(prepared.declaredOids) || prepared.version == backend.version()) {
+            return;
+        }
+        Prepared fresh = new Prepared(prepared.statement, prepared.declaredOids);
+        List<Integer> now = parameterOids(fresh);
+        for (int index = 0; index < Math.min(told.size(), now.size()); index++) {
+            List<Integer> change = List.of(told.get(index), now.get(index));
+            if (!told.get(index).equals(now.get(index)) && !EXACT_CHANGES.contains(change)) {
+                if (prepared.promised != null) {
+                    throw PostgresException.resultTypeChanged();
+                }
+                prepared.parameterOids = now;
+            }
+        }
+        prepared.version = fresh.version;
     }
 
     /** Starts a query, which costs no more than planning it once, and never a statement that changes anything. */
@@ -81,6 +110,7 @@ public final class Runner {
     private SqlService.Description analyze(Prepared prepared) {
         session.admit(prepared.statement);
         List<Integer> declared = prepared.declaredOids;
+        long version = backend.version();
         SqlService.Description found = switch (prepared.statement) {
             case Statement.Read(Statement.Sql sql) -> backend.describe(sql, declared, true);
             case Statement.Change change -> backend.describe(change.sql(), declared, false);
@@ -103,6 +133,7 @@ public final class Runner {
                         ? Parameters.oidOf(found.parameters().get(index))
                         : prepared.declaredOid(index))
                 .toList();
+        prepared.version = version;
         return found;
     }
 

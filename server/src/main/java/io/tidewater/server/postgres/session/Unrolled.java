@@ -58,7 +58,10 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
                     && is(lexemes, at - 1, "in")
                     && (is(lexemes, at + 1, "[") || array.stream().anyMatch(Objects::isNull));
             Membership membership = staysList ? null : membership(lexemes, at, array != null);
-            String cast = membership == null ? "" : membership.cast();
+            // Each element keeps its own scale, which the cast of a list would not.
+            Casts.Cast ofList = membership == null ? Casts.of(lexemes, at) : null;
+            boolean keepsScales = ofList != null && ofList.isArray() && ofList.isToNumeric();
+            String cast = membership != null ? membership.cast() : keepsScales ? "::numeric" : "";
             StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
@@ -81,12 +84,17 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
             } else if (array != null || declared) {
                 boolean isNull = array == null && !values.isEmpty();
                 String list = "[" + elements + (empty ? "][1:0]" : "]");
-                result.append(sql, copied, lexeme.start())
+                result.append(
+                                sql,
+                                copied,
+                                lexemes.get(ofList != null && keepsScales ? ofList.first() : at)
+                                        .start())
                         .append(
                                 isNull
                                         ? " CASE WHEN false THEN " + list + " END "
                                         : staysList ? " " + list : " (" + list + ")");
-                copied = lexeme.end();
+                copied = lexemes.get(ofList != null && keepsScales ? ofList.last() : at)
+                        .end();
             }
         }
         return new Unrolled(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
@@ -164,7 +172,7 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
         int start = lexemes.get(at).start();
         int end = lexemes.get(last).end();
         // A bare numeric would round to three places, and a decimal parameter has its own scale.
-        String cast = array == null || array.elementType().equals("numeric") ? "" : "::" + array.elementType();
+        String cast = array == null || array.elementType().matches("numeric|decimal") ? "" : "::" + array.elementType();
         if (isArray && is(lexemes, at - 1, "in")) {
             return new Membership(start, end, " (", cast, ")");
         }

@@ -76,7 +76,9 @@ public enum PostgresType {
         return Arrays.stream(values())
                 .filter(type -> type.catalogName().equals(name)
                         || type.displayName.equals(name)
-                        || (type == INT4 && name.equals("int")))
+                        || (type == INT4 && name.equals("int"))
+                        || (type == FLOAT8 && name.equals("float"))
+                        || (type == NUMERIC && name.equals("decimal")))
                 .findFirst();
     }
 

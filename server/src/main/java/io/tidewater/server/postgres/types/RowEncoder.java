@@ -1,6 +1,7 @@
 package io.tidewater.server.postgres.types;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.MessageWriter;
@@ -63,6 +64,9 @@ public final class RowEncoder {
             }
             if (binary[index]) {
                 BinaryFormat.write(types[index], vectors[index], row, out);
+            } else if (types[index] == PostgresType.INTERVAL) {
+                // PostgreSQL writes "1 mon" and "2 mons", and drivers read no further than they know.
+                ByteBufUtil.writeAscii(out, vectors[index].textAt(row).replace(" month", " mon"));
             } else {
                 TextFormat.write(vectors[index], row, out);
             }

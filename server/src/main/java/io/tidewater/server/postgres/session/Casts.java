@@ -1,0 +1,144 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The constants that DuckDB reads otherwise than PostgreSQL: <code>'{a}'::text[]</code> as no list, {@code '\x0102'::bytea} as one byte
+ * and two digits, {@code '0.0001'::numeric} as a decimal with three places, and the escape of a code point as plain letters.
+ */
+final class Casts {
+    private static final Pattern DECIMAL =
+            Pattern.compile("\\s*+[-+]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?\\s*+");
+
+    /** The places of DuckDB's bare {@code numeric}. */
+    static final int BARE_SCALE = 3;
+
+    private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
+    private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");
+
+    /**
+     * A cast of one lexeme to a type without a precision, in any of its spellings.
+     *
+     * @param first the index of its first lexeme
+     */
+    record Cast(int first, int last, String type, boolean isArray) {
+        boolean isToNumeric() {
+            return type.equals("numeric") || type.equals("decimal");
+        }
+    }
+
+    private Casts() {}
+
+    /** Null unless the lexeme at this index is all of a cast's operand. */
+    static @Nullable Cast of(List<Lexeme> lexemes, int at) {
+        boolean isCall = is(lexemes, at - 2, "cast") && is(lexemes, at - 1, "(") && is(lexemes, at + 1, "as");
+        if ((isCall || is(lexemes, at + 1, "::"))
+                && at + 2 < lexemes.size()
+                && lexemes.get(at + 2).kind() == Lexeme.Kind.WORD) {
+            boolean isArray = is(lexemes, at + 3, "[") && is(lexemes, at + 4, "]");
+            int next = at + (isArray ? 5 : 3);
+            boolean ends = isCall ? is(lexemes, next, ")") : !is(lexemes, next, "(") && !is(lexemes, next, "[");
+            return ends
+                    ? new Cast(
+                            isCall ? at - 2 : at,
+                            isCall ? next : next - 1,
+                            lexemes.get(at + 2).value(),
+                            isArray)
+                    : null;
+        }
+        boolean followsType = lexemes.get(at).kind() == Lexeme.Kind.STRING
+                && List.of("bytea", "numeric", "decimal", "float").stream().anyMatch(type -> is(lexemes, at - 1, type));
+        return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), false) : null;
+    }
+
+    /** What stands for the whole cast of a string or a number, if DuckDB would misread it. */
+    static Optional<String> respell(Lexeme operand, Cast cast) {
+        String text = operand.value();
+        if (operand.kind() == Lexeme.Kind.NUMBER) {
+            return cast.isArray()
+                    ? Optional.empty()
+                    : value(text, cast).filter(_ -> cast.isToNumeric() && scaleOf(text) > BARE_SCALE);
+        }
+        if (operand.kind() != Lexeme.Kind.STRING || (cast.isArray() && !text.startsWith("{"))) {
+            return Optional.empty();
+        }
+        return cast.isArray() ? Optional.of(list(Parameters.elementsOf(text), cast)) : value(text, cast);
+    }
+
+    static boolean isHex(Lexeme lexeme) {
+        return lexeme.kind() == Lexeme.Kind.STRING
+                && HEX_BYTES.matcher(lexeme.value()).matches();
+    }
+
+    static String bytes(String hex) {
+        return "from_hex('%s')".formatted(hex.substring(2));
+    }
+
+    /** 0 for text that is no number. */
+    static int scaleOf(String text) {
+        return DECIMAL.matcher(text).matches() ? new BigDecimal(text.strip()).scale() : 0;
+    }
+
+    /** A string as it was written, with the characters for its escapes of code points, if it has any. */
+    static Optional<String> withCodePoints(String written) {
+        if (Character.toLowerCase(written.charAt(0)) != 'e') {
+            return Optional.empty();
+        }
+        String changed = ESCAPE.matcher(written).replaceAll(escape -> {
+            if (escape.group(1) == null && escape.group(2) == null) {
+                return "$0";
+            }
+            int code = Integer.parseUnsignedInt(escape.group().substring(2), 16);
+            if (code == 0 || !Character.isValidCodePoint(code)) {
+                throw badEscape();
+            }
+            return Matcher.quoteReplacement((code == '\'' || code == '\\' ? "\\" : "") + Character.toString(code));
+        });
+        if (changed.codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
+            throw badEscape();
+        }
+        return changed.equals(written) ? Optional.empty() : Optional.of(changed);
+    }
+
+    private static RuntimeException badEscape() {
+        return SqlState.SYNTAX_ERROR.error("A string has an escape that stands for no character");
+    }
+
+    private static Optional<String> value(String text, Cast cast) {
+        if (cast.type().equals("bytea") && HEX_BYTES.matcher(text).matches()) {
+            return Optional.of(bytes(text));
+        }
+        if (cast.type().equals("float")) {
+            return Optional.of(Lexer.quote(text) + "::DOUBLE");
+        }
+        return cast.isToNumeric() && DECIMAL.matcher(text).matches()
+                ? Optional.of("(%s)".formatted(new BigDecimal(text.strip()).toPlainString()))
+                : Optional.empty();
+    }
+
+    /** Numbers bring their own scale, and need only some decimal type for when there are none. */
+    private static String list(List<@Nullable Object> elements, Cast cast) {
+        String list = elements.stream()
+                .map(element -> element == null
+                        ? "NULL"
+                        : value(element.toString(), cast).orElse(Lexer.quote(element.toString())))
+                .collect(Collectors.joining(", ", "[", "]"));
+        return cast.isToNumeric()
+                ? "coalesce(%s, NULL::DECIMAL(1,0)[])".formatted(list)
+                : "%s::%s[]".formatted(list, cast.type().equals("float") ? "DOUBLE" : cast.type());
+    }
+
+    private static boolean is(List<Lexeme> lexemes, int index, String text) {
+        return index >= 0 && index < lexemes.size() && lexemes.get(index).is(text);
+    }
+}
