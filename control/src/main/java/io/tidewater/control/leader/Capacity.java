@@ -47,6 +47,10 @@ final class Capacity {
         return null;
     }
 
+    static boolean grows(TableDefinition before, TableDefinition after) {
+        return heapBytes(after) > heapBytes(before);
+    }
+
     private static boolean growsBeyond(
             long limit,
             ToLongFunction<TableDefinition> size,

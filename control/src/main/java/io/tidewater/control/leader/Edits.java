@@ -108,7 +108,10 @@ final class Edits {
                     ErrorCode.INVALID_SQL,
                     "A table has 1 to %,d partitions, not %,d".formatted(MAX_PARTITIONS, table.partitionCount()));
         }
-        if (Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
+        Draft.Table current = draft.tables().get(table.id());
+        // A restore, a drop and a floor each add a little, and must leave the next drop or floor possible.
+        if ((current == null || Capacity.grows(current.definition(), table))
+                && Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
             return Problem.of(
                     ErrorCode.TOO_LARGE,
                     "The definition of %s takes over %,d bytes".formatted(table.name(), MAX_DEFINITION_BYTES));

@@ -3,11 +3,19 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Ledger;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +44,34 @@ class CapacityTest {
 
         assertThat(Capacity.refusal(withViews, plain, GIB)).isNull();
         assertThat(Capacity.refusal(plain, plain, GIB)).isNull();
+    }
+
+    @Test
+    void aDefinitionThatARestoreHasOverfilledCanBeDroppedAndGetAFloorButNotGrow() {
+        List<Column> columns = IntStream.range(0, 1_000)
+                .mapToObj(number -> new Column(3 + number, "c".repeat(100) + number, ColumnType.BIGINT, true))
+                .toList();
+        List<Schema> schemas = IntStream.rangeClosed(1, 12)
+                .mapToObj(version -> new Schema(version, columns, 1_002))
+                .toList();
+        TableDefinition table = new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
+        Assignment assignment = new Assignment(1, "n1", 1, List.of("n1"), List.of("n1"));
+        Draft draft = new Draft(new ControlState(
+                new ClusterState(1, 1, Map.of(), Map.of(1L, new TablePlacement(table, List.of(assignment), "n1", 1))),
+                List.of(),
+                Map.of(),
+                Ledger.EMPTY));
+
+        assertThat(Edits.refusal(new Command.AlterTable(table.withFloors(1, false)), draft, GIB))
+                .isNull();
+        assertThat(Edits.refusal(
+                        new Command.AlterTable(table.withDropped(new TableDefinition.Dropped("admin", 1, 2, false))),
+                        draft,
+                        GIB))
+                .isNull();
+        assertThat(Edits.refusal(new Command.AlterTable(Tables.withView(table, "v")), draft, GIB)
+                        .message())
+                .contains("takes over");
     }
 
     @Test
