@@ -143,7 +143,8 @@ public final class ControlPart implements AutoCloseable {
         link.reportMemory(context.memoryBytes());
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);
-        link.subscribe(_ -> joining.joined(link.clusterId()));
+        link.subscribe(state -> joining.joined(link.clusterId(), state));
+        joining.disproved().thenRun(link::abandon);
         joining.start();
         context.metrics()
                 .gauge(
@@ -162,7 +163,7 @@ public final class ControlPart implements AutoCloseable {
         return link;
     }
 
-    /** Completes when a restore has replaced the incarnation that this run has lived in. No other will let it in. */
+    /** Completes when a restore has replaced this run's incarnation, or the cluster has left its store. The run cannot go on. */
     public CompletableFuture<Void> whenReplaced() {
         return link.whenReplaced();
     }

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Folders, stores and clusters that do not belong together. */
@@ -74,6 +75,44 @@ class IdentityTest extends ClusterFixture {
         nodes.awaitWaitingFor("n3", "voters n1, n2 do not see what this node wrote");
         assertThat(nodes.current().members().get("n3").runId()).isNotEqualTo(nodes.runId("n3"));
         assertThat(mistyped.get(RECORD, soon())).isEmpty();
+    }
+
+    @Test
+    void nodesThatAreLeftOnTheOldCopyOfAStoreStayOutWhetherTheyRestartOrRunOn() {
+        startWithTable();
+        nodes.start(List.of("n4", "n5"));
+        await(
+                "all have joined",
+                () -> Stream.of("n1", "n2", "n3", "n4", "n5")
+                        .allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.kill(List.of("n1", "n2", "n3", "n4"));
+        MemoryObjectStore copy = new MemoryObjectStore() {
+            @Override
+            public String address() {
+                return "s3://memory/copy";
+            }
+        };
+        copy.put(RECORD, nodes.store.get(RECORD, soon()).orElseThrow().bytes(), soon());
+        VOTERS.forEach(id -> nodes.otherStores.put(id, copy));
+
+        nodes.start(List.of("n1", "n2", "n3", "n4"));
+
+        nodes.awaitWaitingFor("n4", "do not see what this node wrote");
+        get(nodes.part("n5").whenReplaced());
+        assertThat(nodes.cluster("n5").holdsLease()).isFalse();
+    }
+
+    @Test
+    void nodesThatKnowOneStoreByDifferentNamesRestartInAnOutage() {
+        VOTERS.forEach(id -> nodes.storeNames.put(id, "the proxy of " + id));
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+
+        nodes.awaitLeaders();
     }
 
     @Test

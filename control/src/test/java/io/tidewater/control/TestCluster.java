@@ -60,6 +60,9 @@ final class TestCluster implements AutoCloseable {
     /** Nodes that have been given a store of their own. */
     final Map<String, MemoryObjectStore> otherStores = new ConcurrentHashMap<>();
 
+    /** Nodes that know the store under an address of their own. */
+    final Map<String, String> storeNames = new ConcurrentHashMap<>();
+
     /** Where nodes run from their next start. */
     String machine = "first";
 
@@ -264,6 +267,9 @@ final class TestCluster implements AutoCloseable {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
                     if (Thread.currentThread().getName().equals("cluster-record")) {
                         readsMayGo.join();
+                    }
+                    if (method.getName().equals("address") && storeNames.containsKey(id)) {
+                        return storeNames.get(id);
                     }
                     try {
                         return method.getName().equals("at")

@@ -79,7 +79,7 @@ public final class NodeRuns implements AutoCloseable {
 
     private synchronized void startAfresh() {
         if (current != null) {
-            LOG.warn("A restore has replaced the incarnation that this node has run in, so it starts afresh");
+            LOG.warn("The cluster has gone on in another incarnation or store, so this node starts afresh");
             current.abandon();
             current = null;
             begin();

@@ -151,6 +151,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 Thread::startVirtualThread);
     }
 
+    /** Ends the lease for good, as a restore does. */
+    public void abandon() {
+        replaced.complete(null);
+    }
+
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
         return leader() != null && !read(NodeView::mustRegister) ? null : waitingFor;

@@ -220,6 +220,27 @@ public record ClusterRecord(
                 downNodes);
     }
 
+    /** For a backup, whose tables were each chosen at a moment of their own. */
+    public ClusterRecord withTables(List<TableDefinition> others) {
+        return new ClusterRecord(
+                formatVersion,
+                incarnation,
+                version,
+                epochCeiling,
+                others,
+                droppedTables,
+                credentials,
+                ingestNodes,
+                clusterId,
+                voters,
+                claim,
+                places,
+                createdTables,
+                backedUpAtSecond,
+                displacedRuns,
+                downNodes);
+    }
+
     /** The same content, numbered above every version and epoch that can be in use. */
     public ClusterRecord leap(long newIncarnation) {
         return with(

@@ -4,11 +4,16 @@ import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -18,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node from voting and registering until its folder, its store and the other nodes are known to belong together.
- * A node that has joined before with the same store needs no new proof, so an outage does not block its restart.
+ * A node that has joined before needs no new proof while it and most voters have the same store settings as then, so an outage
+ * does not block its restart.
  */
 public final class Joining implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
@@ -40,15 +46,25 @@ public final class Joining implements AutoCloseable {
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
+    private final CompletableFuture<Void> disproved = new CompletableFuture<>();
+    private final List<String> voters;
+
+    /** Released when a voter has restarted, perhaps with another store. */
+    private final Semaphore doubts = new Semaphore(0);
+
+    /** Owned by the caller of {@link #joined}. */
+    private List<Long> voterRuns = List.of();
+
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
     public Joining(NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters) {
         this.tables = tables;
         this.store = store;
-        this.proof = new StoreProof(store, context.peers(), voters);
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
+        this.voters = voters;
+        this.proof = new StoreProof(store, context.peers(), voters, hasProof() ? kept.aliases() : Map.of());
     }
 
     public void start() {
@@ -60,14 +76,28 @@ public final class Joining implements AutoCloseable {
         return proved;
     }
 
+    /** Completes if most voters have gone on to another store while this node ran. It must then stop at once. */
+    public CompletableFuture<Void> disproved() {
+        return disproved;
+    }
+
     /** Null once the node may go on. */
     public @Nullable String waitingFor() {
         return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
     }
 
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
-    public void joined(long clusterId) {
-        MembershipFile.Content content = new MembershipFile.Content(clusterId, store.address());
+    public void joined(long clusterId, ClusterState state) {
+        List<Long> runs = voters.stream()
+                .map(state.members()::get)
+                .filter(Objects::nonNull)
+                .map(Member::runId)
+                .toList();
+        if (!runs.equals(voterRuns)) {
+            voterRuns = runs;
+            doubts.release();
+        }
+        MembershipFile.Content content = new MembershipFile.Content(clusterId, store.address(), proof.aliases());
         if (!content.equals(kept)) {
             file.write(content);
             kept = content;
@@ -97,10 +127,39 @@ public final class Joining implements AutoCloseable {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
             }
         }
+        try {
+            while (!disproved.isDone()) {
+                doubts.acquire();
+                doubts.drainPermits();
+                proveAgain();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void proveAgain() throws InterruptedException {
+        try {
+            if (!proof.stillHolds()) {
+                proof.require();
+            }
+        } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.INVALID_REQUEST) {
+                LOG.error("This node cannot go on: {}", e.problem().message());
+                disproved.complete(null);
+            } else {
+                Thread.sleep(MAX_PAUSE_MILLIS);
+                doubts.release();
+            }
+        }
+    }
+
+    private boolean hasProof() {
+        return kept.storeAddress().equals(store.address());
     }
 
     private Identity prove() {
-        boolean hasProof = kept.storeAddress().equals(store.address());
+        boolean hasProof = hasProof() && proof.stillHolds();
         ClusterRecord record = read(hasProof);
         boolean silent = hasProof && record.incarnation() == 0;
         if (kept.clusterId() != 0 && record.clusterId() != kept.clusterId() && !silent) {

@@ -6,12 +6,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 
 /** Names the cluster that a node's folder belongs to, and the store that the node had proved when it joined. */
 final class MembershipFile {
-    record Content(long clusterId, String storeAddress) {
-        static final Content NONE = new Content(0, "");
+    /** @param aliases see {@link StoreProof#aliases} */
+    record Content(long clusterId, String storeAddress, Map<String, String> aliases) {
+        static final Content NONE = new Content(0, "", Map.of());
+
+        Content {
+            aliases = Objects.requireNonNullElse(aliases, Map.of());
+        }
     }
 
     private final Path path;

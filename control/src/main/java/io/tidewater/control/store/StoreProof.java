@@ -15,18 +15,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that this node's store enforces conditional writes, and that it is the others' store. The node writes a probe,
  * and a majority of the voters must read it. Any two majorities share a voter, so all nodes with a proof share a store.
+ * A voter can be given another store, so a proof lasts only while most of them have the settings that it was made with.
  * One thread uses it, and calls block.
  */
 final class StoreProof {
-    private static final Method<Long, Boolean> WITNESS =
-            Method.of(120, "read a probe", Method.Lane.CONTROL, Long.class, Boolean.class);
+    /** Whether a voter sees a probe in the store at this address. */
+    record Sighting(boolean seen, String storeAddress) {}
 
+    private static final Method<Long, Sighting> WITNESS =
+            Method.of(120, "read a probe", Method.Lane.CONTROL, Long.class, Sighting.class);
+
+    /** In place of a probe, it asks for the address alone, which needs no store. */
+    private static final long NO_PROBE = 0;
+
+    private static final long ADDRESS_MILLIS = 2_000;
     private static final long REQUEST_MILLIS = 10_000;
     /** A refusal looks like a lost request, so each forbidden write is tried more than once. */
     private static final int FORBIDDEN_ROUNDS = 2;
@@ -39,16 +49,42 @@ final class StoreProof {
     private final Peers peers;
     private final List<String> voters;
 
+    /** By voter, the address under which it has been seen to have this node's store. */
+    private final Map<String, String> aliases = new ConcurrentHashMap<>();
+
     private @Nullable Long probe;
 
-    StoreProof(ObjectStore store, Peers peers, List<String> voters) {
+    StoreProof(ObjectStore store, Peers peers, List<String> voters, Map<String, String> knownAliases) {
+        aliases.putAll(knownAliases);
         this.store = store;
         this.peers = peers;
         this.voters = voters;
         peers.serve(
                 WITNESS,
                 (nonce, _) -> CompletableFuture.supplyAsync(
-                        () -> store.get(keyOf(nonce), soon()).isPresent(), Thread::startVirtualThread));
+                        () -> new Sighting(
+                                nonce != NO_PROBE
+                                        && store.get(keyOf(nonce), soon()).isPresent(),
+                                store.address()),
+                        Thread::startVirtualThread));
+    }
+
+    /** Any thread may call. */
+    Map<String, String> aliases() {
+        return Map.copyOf(aliases);
+    }
+
+    /** Whether an earlier proof still holds. It needs no store, and fails with UNAVAILABLE while too few voters answer. */
+    boolean stillHolds() {
+        Poll poll = poll(
+                NO_PROBE,
+                ADDRESS_MILLIS,
+                (voter, sighting) -> sighting.storeAddress().equals(store.address())
+                        || sighting.storeAddress().equals(aliases.get(voter)));
+        if (!poll.carried() && poll.against().isEmpty()) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "most voters must be up" + poll.trouble());
+        }
+        return poll.carried();
     }
 
     /** Fails with UNAVAILABLE if it cannot tell yet, and with INVALID_REQUEST if the store is wrong. Repeat it after either. */
@@ -56,11 +92,11 @@ final class StoreProof {
         long nonce = probe == null ? writeProbe() : probe;
         probe = nonce;
         requireWitnesses(nonce);
-        discard(nonce);
+        probe = null;
     }
 
     private long writeProbe() {
-        long nonce = ThreadLocalRandom.current().nextLong();
+        long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         try {
             requireConditions(keyOf(nonce));
             return nonce;
@@ -93,41 +129,61 @@ final class StoreProof {
     }
 
     private void requireWitnesses(long nonce) {
+        Poll poll = poll(nonce, REQUEST_MILLIS, (voter, sighting) -> {
+            if (sighting.seen() && !sighting.storeAddress().equals(store.address())) {
+                aliases.put(voter, sighting.storeAddress());
+            }
+            return sighting.seen();
+        });
+        if (poll.carried()) {
+            poll.ended().thenRun(() -> discard(nonce));
+            return;
+        }
+        if (poll.against().isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "most voters must be up, and read what this node wrote to the store" + poll.trouble());
+        }
+        throw new TidewaterException(
+                poll.against().size() > (voters.size() - 1) / 2 ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
+                "voters %s do not see what this node wrote to %s; compare store.url, store.bucket and store.prefix"
+                        .formatted(String.join(", ", poll.against()), store.address()));
+    }
+
+    /** @param ended completes once every voter has answered or failed, with the words for a failure */
+    private record Poll(boolean carried, List<String> against, CompletableFuture<String> ended) {
+        String trouble() {
+            return ended.join();
+        }
+    }
+
+    /** Returns as soon as most voters agree, and otherwise when all have had their time. */
+    private Poll poll(long nonce, long timeoutMillis, BiPredicate<String, Sighting> agrees) {
         Map<String, Boolean> answers = new TreeMap<>();
         CompletableFuture<Void> majority = new CompletableFuture<>();
         CompletableFuture<?>[] calls = voters.stream()
-                .map(voter -> peers.call(voter, WITNESS, nonce, REQUEST_MILLIS).thenAccept(seen -> {
+                .map(voter -> peers.call(voter, WITNESS, nonce, timeoutMillis).thenAccept(sighting -> {
                     synchronized (answers) {
-                        answers.put(voter, seen);
+                        answers.put(voter, agrees.test(voter, sighting));
                         if (answering(true, answers).size() > voters.size() / 2) {
                             majority.complete(null);
                         }
                     }
                 }))
                 .toArray(CompletableFuture[]::new);
-        CompletableFuture<String> trouble = CompletableFuture.allOf(calls)
+        CompletableFuture<String> ended = CompletableFuture.allOf(calls)
                 .handle((_, failure) -> failure == null
                         ? ""
                         : ": " + TidewaterException.from(failure).getMessage());
-        Deadline.afterMillis(2 * REQUEST_MILLIS).await(CompletableFuture.anyOf(majority, trouble));
-        if (majority.isDone()) {
-            return;
+        Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(majority, ended));
+        synchronized (answers) {
+            return new Poll(majority.isDone(), answering(false, answers), ended);
         }
-        List<String> blind = answering(false, answers);
-        if (blind.isEmpty()) {
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "most voters must be up, and read what this node wrote to the store" + trouble.join());
-        }
-        throw new TidewaterException(
-                ErrorCode.INVALID_REQUEST,
-                "voters %s do not see what this node wrote to %s; compare store.url, store.bucket and store.prefix"
-                        .formatted(String.join(", ", blind), store.address()));
     }
 
-    private static List<String> answering(boolean seen, Map<String, Boolean> answers) {
+    private static List<String> answering(boolean agreeing, Map<String, Boolean> answers) {
         return answers.keySet().stream()
-                .filter(voter -> Objects.equals(answers.get(voter), seen))
+                .filter(voter -> Objects.equals(answers.get(voter), agreeing))
                 .toList();
     }
 
