@@ -12,6 +12,7 @@ import io.tidewater.lake.format.Loans;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.OutsideReader;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Member;
@@ -76,12 +77,39 @@ class OutsideReadersTest {
             IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
             TableImages images = new TableImages(cluster.store, settings);
             TableImages.Image image = images.borrow(Tables.ID);
-            images.keysOf(image).forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
+            images.partsOf(image)
+                    .map(TableImages.Part::key)
+                    .forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
             new TableImages(elsewhere, settings).install(image);
         }
         OutsideReader reader = new OutsideReader(elsewhere);
         assertThat(reader.locations(reader.current().newScan()))
                 .allMatch(file -> file.startsWith("s3://another-bucket/restored/"));
+        assertThat(reader.rows(reader.current().newScan())).hasSize(3);
+        assertThat(reader.rows(reader.current().newScan().useRef(MetadataJson.STABLE_TAG)))
+                .hasSize(3);
+    }
+
+    @Test
+    void aStoreThatHasBeenCopiedIsReadWhereItNowLies() {
+        FaultyStore elsewhere = new FaultyStore() {
+            @Override
+            public String locationOf(String key) {
+                return "s3://another-bucket/moved/" + key;
+            }
+        };
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
+            cluster.kill(0);
+            cluster.store.keys("").forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
+        }
+        try (LoneTable moved = new LoneTable(Tables.readings(1), elsewhere)) {
+            moved.commit();
+        }
+
+        OutsideReader reader = new OutsideReader(elsewhere);
+        assertThat(reader.locations(reader.current().newScan()))
+                .allMatch(file -> file.startsWith("s3://another-bucket/moved/"));
         assertThat(reader.rows(reader.current().newScan())).hasSize(3);
         assertThat(reader.rows(reader.current().newScan().useRef(MetadataJson.STABLE_TAG)))
                 .hasSize(3);

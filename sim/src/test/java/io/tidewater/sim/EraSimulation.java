@@ -100,7 +100,8 @@ public final class EraSimulation {
 
     private void backUp(long durableRows) {
         TableImages.Image image = images().borrow(Site.TABLE.id());
-        Map<String, byte[]> objects = images().keysOf(image)
+        Map<String, byte[]> objects = images().partsOf(image)
+                .map(TableImages.Part::key)
                 .collect(Collectors.toMap(
                         key -> key, key -> store.get(key, soon()).orElseThrow().bytes()));
         backups.add(new Backup(store.record(), Site.wallClock(scheduler), image, objects, durableRows));

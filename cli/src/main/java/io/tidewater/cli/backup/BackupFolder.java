@@ -126,6 +126,11 @@ record BackupFolder(Path root) {
         return root.resolve(key);
     }
 
+    boolean hasSize(TableImages.Part part) {
+        return part.sizeBytes() == null
+                || part.sizeBytes() == fileOf(part.key()).toFile().length();
+    }
+
     boolean holds(String key, long checksum) {
         try {
             return Files.exists(fileOf(key))

@@ -15,6 +15,7 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -92,10 +93,10 @@ public final class Backups implements AutoCloseable {
                 .gather(Gatherers.mapConcurrent(
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
-        requireAgreement(folder, index);
+        ClusterRecord record = index.cluster().withTables(agreedTables(folder, index));
         index.tables().forEach(images::install);
         store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
-        records.plant(index.cluster(), Instant.parse(index.takenAt()));
+        records.plant(record, Instant.parse(index.takenAt()));
         return summarize(index, index.checksums().size());
     }
 
@@ -132,42 +133,81 @@ public final class Backups implements AutoCloseable {
         }
     }
 
-    /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too. */
-    private void requireAgreement(BackupFolder folder, BackupFolder.Index index) {
+    /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too.
+     * Such a release also leaves out the fields that it does not know, if it backs up a later one's store. */
+    private List<TableDefinition> agreedTables(BackupFolder folder, BackupFolder.Index index) {
         Map<Long, TableDefinition> stored = index.tables().stream()
                 .map(images::definitionIn)
                 .collect(Collectors.toMap(TableDefinition::id, table -> table));
-        for (TableDefinition table : index.cluster().tables()) {
-            TableDefinition other = stored.get(table.id());
-            if (other == null || (other.revision() >= table.revision() && !other.equals(table))) {
-                throw folder.damagedIndex("it does not agree with the files of table " + table.name());
-            }
+        return index.cluster().tables().stream()
+                .map(listed -> {
+                    TableDefinition other = stored.get(listed.id());
+                    TableDefinition table =
+                            other != null && index.format() < BackupFolder.FORMAT ? completed(listed, other) : listed;
+                    if (other == null || (other.revision() >= table.revision() && !other.equals(table))) {
+                        throw folder.damagedIndex("it does not agree with the files of table " + table.name());
+                    }
+                    return table;
+                })
+                .toList();
+    }
+
+    private static TableDefinition completed(TableDefinition listed, TableDefinition stored) {
+        TableDefinition.Dropped dropped = stored.dropped();
+        TableDefinition asKnownEarlier = new TableDefinition(
+                stored.id(),
+                stored.name(),
+                stored.revision(),
+                stored.partitionCount(),
+                stored.schemas(),
+                stored.timeFieldId(),
+                stored.keyFieldId(),
+                stored.retentionMillis(),
+                stored.views().stream()
+                        .map(view -> new ViewDefinition(view.id(), view.name(), view.sql(), view.schemaVersion()))
+                        .toList(),
+                stored.indexes(),
+                stored.plainViews(),
+                0,
+                false,
+                dropped == null
+                        ? null
+                        : new TableDefinition.Dropped(dropped.by(), dropped.atMillis(), dropped.untilMillis(), false));
+        if (asKnownEarlier.equals(listed)) {
+            return stored;
         }
+        return listed.floorCount() < stored.floorCount() && listed.revision() > stored.revision()
+                ? listed.withFloors(stored.floorCount(), stored.floorIsDue())
+                : listed;
     }
 
     private Summary copy(BackupFolder folder, Map<String, Long> held) throws IOException {
         String takenAt = Instant.now().toString();
-        ClusterRecord record = record();
-        List<TableImages.Image> tables = Threads.inParallel(record.tables(), table -> images.borrow(table.id()));
-        // No version may be newer than its definition, and a definition reaches the record first.
-        if (!record().tables().equals(record.tables())) {
-            throw new TidewaterException(ErrorCode.NOT_FOUND, "The tables' definitions keep changing; try again later");
-        }
+        Selection selection = Selection.of(this::record, images::borrow);
+        List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
         Map<String, Long> checksums = new TreeMap<>();
         for (TableImages.Image table : tables) {
-            images.keysOf(table)
-                    .gather(Gatherers.mapConcurrent(PARALLEL_FILES, key -> {
+            images.partsOf(table)
+                    .gather(Gatherers.mapConcurrent(PARALLEL_FILES, part -> {
+                        String key = part.key();
                         Long known = held.get(key);
-                        if (known == null || !folder.holds(key, known)) {
+                        if (known == null || !folder.hasSize(part) || !folder.holds(key, known)) {
                             held.put(key, folder.fetch(key, store));
                             copied.add(key);
+                        }
+                        if (!folder.hasSize(part)) {
+                            throw new TidewaterException(
+                                    ErrorCode.INTERNAL,
+                                    "The file %s is damaged: it should have %,d bytes. The earlier backup stays as it is"
+                                            .formatted(store.locationOf(key), part.sizeBytes()));
                         }
                         return key;
                     }))
                     .forEach(key -> checksums.put(key, held.get(key)));
         }
-        BackupFolder.Index index = new BackupFolder.Index(BackupFolder.FORMAT, takenAt, record, tables, checksums);
+        BackupFolder.Index index =
+                new BackupFolder.Index(BackupFolder.FORMAT, takenAt, selection.record(), tables, checksums);
         folder.commit(index);
         return summarize(index, copied.size());
     }

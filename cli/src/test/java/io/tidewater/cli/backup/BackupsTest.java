@@ -4,16 +4,26 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Records;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Backups and restores with no cluster, starting from a backup of release 0.3.0. */
 class BackupsTest {
+    private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
+
     @TempDir
     Path directory;
 
@@ -86,6 +98,69 @@ class BackupsTest {
             assertThatThrownBy(() -> restore(prefix)).hasMessageContaining("store.prefix cannot hold");
         }
         assertThat(restore("a%20b c+/.é").tables()).isEqualTo(1);
+    }
+
+    @Test
+    void aFileThatIsCutShortFailsTheBackupAndIsFetchedAgainOnceItIsWhole() throws IOException {
+        restore("first");
+        String key = new BackupFolder(folder)
+                .index().orElseThrow().checksums().keySet().stream()
+                        .filter(name -> name.endsWith(".parquet"))
+                        .findFirst()
+                        .orElseThrow();
+        byte[] whole = Files.readAllBytes(folder.resolve(key));
+        folder = directory.resolve("next");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            client.store().put(key, Arrays.copyOf(whole, whole.length / 2), Deadline.afterMillis(60_000));
+            assertThatThrownBy(() -> take("first")).hasMessageContaining(key + " is damaged");
+            client.store().put(key, whole, Deadline.afterMillis(60_000));
+        }
+
+        take("first");
+
+        assertThat(folder.resolve(key)).hasBinaryContent(whole);
+    }
+
+    @Test
+    void anEarlierReleasesBackupOfALaterStoreGetsItsFloorsFromTheTables() throws IOException {
+        restore("first");
+        TableDefinition table = new BackupFolder(folder)
+                .index()
+                .orElseThrow()
+                .cluster()
+                .tables()
+                .getFirst();
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            TableStore tables = new TableStore(client.store());
+            CommitId commit = tables.requireHead(table.id(), Deadline.afterMillis(60_000))
+                    .pointer()
+                    .commit();
+            ObjectNode root = JSON.valueToTree(tables.root(table.id(), commit, Deadline.afterMillis(60_000)));
+            root.withObject("table").put("floorCount", 3);
+            client.store()
+                    .put(
+                            Keys.root(table.id(), commit),
+                            JSON.treeToValue(root, Root.class).toBytes(),
+                            Deadline.afterMillis(60_000));
+        }
+        take("first");
+        Files.writeString(
+                index,
+                Files.readString(index)
+                        .replaceFirst("\"crc32c\":\"\\w+\",", "")
+                        .replaceFirst("\"format\":2", "\"format\":1"));
+
+        restore("second");
+
+        try (StoreClient client = new StoreClient(settings("second"), new Metrics())) {
+            assertThat(new RecordStore(client.store())
+                            .find()
+                            .orElseThrow()
+                            .tables()
+                            .getFirst()
+                            .floorCount())
+                    .isEqualTo(3);
+        }
     }
 
     @Test

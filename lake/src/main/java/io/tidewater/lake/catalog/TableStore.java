@@ -4,17 +4,24 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestCodec;
+import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -49,7 +56,33 @@ public final class TableStore {
 
     public Optional<Head> head(long tableId, Deadline deadline) {
         return store.get(Keys.pointer(tableId), deadline)
-                .map(found -> new Head(Pointer.fromBytes(found.bytes()), found.etag()));
+                .map(found -> new Head(parse(tableId, found.bytes()), found.etag()));
+    }
+
+    /** Puts a tombstone in place of whatever is there, even if that cannot be read. */
+    public void bury(long tableId, Deadline deadline) {
+        byte[] tombstone = Pointer.TOMBSTONE.toBytes();
+        while (true) {
+            Optional<ObjectStore.Versioned> found = store.get(Keys.pointer(tableId), deadline);
+            if (found.filter(object -> Arrays.equals(object.bytes(), tombstone)).isPresent()) {
+                return;
+            }
+            String etag = found.map(ObjectStore.Versioned::etag).orElse(null);
+            if (store.putIf(Keys.pointer(tableId), tombstone, etag, deadline.atMostMillis(MAX_PATIENCE_MILLIS))
+                    .isPresent()) {
+                return;
+            }
+            requireTime(tableId, deadline);
+        }
+    }
+
+    private Pointer parse(long tableId, byte[] bytes) {
+        try {
+            return Pointer.fromBytes(bytes);
+        } catch (UncheckedIOException e) {
+            throw Damage.of(
+                    "The file %s is damaged: %s".formatted(store.locationOf(Keys.pointer(tableId)), e.getMessage()));
+        }
     }
 
     /** Every table that the controller shows has had a pointer, so one that is absent is a missing file. */
@@ -90,6 +123,16 @@ public final class TableStore {
     public Root root(long tableId, CommitId commit, Deadline deadline) {
         String key = Keys.root(tableId, commit);
         return Root.fromBytes(key, read(key, deadline));
+    }
+
+    /** Writes a manifest again for this commit, with its files' locations in this store. */
+    public ManifestRef copyManifest(
+            TableDefinition table, ManifestRef ref, CommitId commit, int number, Deadline deadline) {
+        String key = Keys.manifest(table.id(), commit, number);
+        List<FileEntry> entries = ManifestCodec.decode(table, ref, read(ref.key(), deadline));
+        byte[] bytes = ManifestCodec.encode(table, commit.version(), ref.shelf().byDay(), entries, store::locationOf);
+        store.put(key, bytes, deadline);
+        return ManifestRef.of(key, bytes, ref.shelf(), entries);
     }
 
     /** What each of a pinned version's state files holds. They are read as they are asked for, a few at a time. */
@@ -149,6 +192,11 @@ public final class TableStore {
                 "The file %s is missing. If that lasts, put it back or restore a backup"
                         .formatted(store.locationOf(key)),
                 new NoSuchFileException(key));
+    }
+
+    /** Whether only an operator can help, and only this table is concerned. */
+    public static boolean isMissingOrDamaged(Throwable failure) {
+        return isMissingFile(failure) || Damage.isCauseOf(failure);
     }
 
     public static boolean isMissingFile(Throwable failure) {

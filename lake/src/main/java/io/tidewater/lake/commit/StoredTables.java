@@ -62,7 +62,7 @@ public final class StoredTables implements DurableTables {
             takeOver(table.id(), incarnation, deadline);
             return commitDefinition(table, incarnation, deadline);
         } catch (TidewaterException e) {
-            if (!TableStore.isMissingFile(e)) {
+            if (!TableStore.isMissingOrDamaged(e)) {
                 throw e;
             }
             // The controller must go on for the other tables. This one's committer enters the definition once it can.
@@ -122,10 +122,7 @@ public final class StoredTables implements DurableTables {
 
     @Override
     public void drop(long tableId, Deadline deadline) {
-        TableStore.Head head = store.head(tableId, deadline).orElse(null);
-        while (head == null || !head.pointer().dropped()) {
-            head = store.swap(tableId, head, Pointer.TOMBSTONE, deadline);
-        }
+        store.bury(tableId, deadline);
         store.objects().put(Keys.dropped(tableId), new byte[0], deadline);
         onDrop.run();
     }
@@ -160,7 +157,7 @@ public final class StoredTables implements DurableTables {
             }
             forgetTrouble(tableId);
         } catch (TidewaterException e) {
-            if (TableStore.isMissingFile(e)) {
+            if (TableStore.isMissingOrDamaged(e)) {
                 unreadable
                         .computeIfAbsent(tableId, _ -> node.background().trouble("Recovering partitions", tableId))
                         .failed(e);

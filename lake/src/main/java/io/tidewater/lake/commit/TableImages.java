@@ -17,10 +17,13 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Picks one committed version of a table for a backup, and makes it current in another store. It needs no node. Calls block. */
 public final class TableImages {
@@ -56,14 +59,20 @@ public final class TableImages {
         return new Image(tableId, pointer);
     }
 
+    /** @param sizeBytes that the version has for it, if any */
+    public record Part(String key, @Nullable Long sizeBytes) {}
+
     /** Every object that the version needs. Manifests are read as the stream gets to them. */
-    public Stream<String> keysOf(Image image) {
+    public Stream<Part> partsOf(Image image) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
+        Map<String, Long> sizes = new HashMap<>();
+        root.manifests().forEach(ref -> sizes.put(ref.key(), ref.sizeBytes()));
+        root.stateFiles().forEach(file -> sizes.put(file.key(), file.sizeBytes()));
         return Stream.concat(
-                root.metadataKeys().stream(),
+                root.metadataKeys().stream().map(key -> new Part(key, sizes.get(key))),
                 root.manifests().stream()
                         .flatMap(ref -> entries(root, ref).stream())
-                        .map(FileEntry::key));
+                        .map(entry -> new Part(entry.key(), entry.file().sizeBytes())));
     }
 
     public TableDefinition definitionIn(Image image) {
@@ -107,12 +116,7 @@ public final class TableImages {
 
     private ManifestRef relocate(Root root, int number, long nonce) {
         ManifestRef ref = root.manifests().get(number);
-        String key = Keys.manifest(root.table().id(), new CommitId(Keys.version(ref.key()), nonce), number);
-        List<FileEntry> entries = entries(root, ref);
-        byte[] bytes = ManifestCodec.encode(
-                root.table(), Keys.version(ref.key()), ref.shelf().byDay(), entries, store.objects()::locationOf);
-        store.objects().put(key, bytes, soon());
-        return ManifestRef.of(key, bytes, ref.shelf(), entries);
+        return store.copyManifest(root.table(), ref, new CommitId(Keys.version(ref.key()), nonce), number, soon());
     }
 
     private List<FileEntry> entries(Root root, ManifestRef ref) {

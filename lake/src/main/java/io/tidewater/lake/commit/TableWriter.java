@@ -9,6 +9,7 @@ import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
@@ -17,6 +18,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class TableWriter {
     public static final long NO_TERM = -1;
 
     private static final long RETRY_MILLIS = 10;
+    private static final long RELOCATE_MILLIS = 60_000;
 
     /**
      * @param version a committed version that holds the changes taken, and against which the others were refused
@@ -89,6 +92,12 @@ public final class TableWriter {
             Threads.backOff(RETRY_MILLIS);
             return null;
         }
+        if (!head.pointer()
+                .metadataLocation()
+                .equals(pointerTo(head.pointer().commit(), head).metadataLocation())) {
+            relocate(base.root(), head);
+            return null;
+        }
         CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
         plan.offer(new Change.Define(table));
         List<Boolean> taken = changes.stream().map(plan::offer).toList();
@@ -103,11 +112,34 @@ public final class TableWriter {
         return write(plan, head, taken, deadline);
     }
 
+    /**
+     * The store has been copied here, and Iceberg's manifests name files by their whole location. So a version of its own writes
+     * them again, one at a time and however long that takes. Collection finds the old ones.
+     */
+    private void relocate(Root base, TableStore.Head head) {
+        CommitId commit =
+                new CommitId(base.version() + 1, ThreadLocalRandom.current().nextLong());
+        List<ManifestRef> copies = IntStream.range(0, base.manifests().size())
+                .mapToObj(number -> store.copyManifest(
+                        base.table(),
+                        base.manifests().get(number),
+                        commit,
+                        number,
+                        Deadline.afterMillis(RELOCATE_MILLIS)))
+                .toList();
+        CommitPlan plan = new CommitPlan(base.relocated(copies), _ -> List.of(), settings);
+        write(plan, commit.nonce(), head, List.of(), Deadline.afterMillis(RELOCATE_MILLIS));
+    }
+
     private @Nullable Result write(
             CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
+        return write(plan, ThreadLocalRandom.current().nextLong(), head, taken, deadline);
+    }
+
+    private @Nullable Result write(
+            CommitPlan plan, long nonce, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
         ObjectStore objects = store.objects();
-        CommitPlan.Prepared next =
-                plan.prepare(ThreadLocalRandom.current().nextLong(), System.currentTimeMillis(), objects::locationOf);
+        CommitPlan.Prepared next = plan.prepare(nonce, System.currentTimeMillis(), objects::locationOf);
         Threads.inParallel(next.objects().entrySet(), object -> {
             objects.put(object.getKey(), object.getValue(), deadline);
             return object.getKey();

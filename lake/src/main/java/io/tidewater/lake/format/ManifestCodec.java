@@ -1,8 +1,6 @@
 package io.tidewater.lake.format;
 
 import io.tidewater.core.Checksums;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
@@ -16,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileStream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -66,20 +65,17 @@ public final class ManifestCodec {
 
     public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
         if (ref.checksum() != null && ref.checksum() != Checksums.crc32c(bytes)) {
-            throw new TidewaterException(
-                    ErrorCode.INTERNAL, "Manifest %s is damaged: its checksum does not match".formatted(ref.key()));
+            throw Damage.of("Manifest %s is damaged: its checksum does not match".formatted(ref.key()));
         }
         List<FileEntry> entries = new ArrayList<>(ref.files());
         try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table, ref))) {
             reader.forEach(entries::add);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException | AvroRuntimeException e) {
+            throw Damage.of("Manifest %s is damaged: %s".formatted(ref.key(), e));
         }
         if (entries.size() != ref.files()) {
-            throw new TidewaterException(
-                    ErrorCode.INTERNAL,
-                    "Manifest %s is damaged: it lists %d files of %d"
-                            .formatted(ref.key(), entries.size(), ref.files()));
+            throw Damage.of("Manifest %s is damaged: it lists %d files of %d"
+                    .formatted(ref.key(), entries.size(), ref.files()));
         }
         return entries;
     }

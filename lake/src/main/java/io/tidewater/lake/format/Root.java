@@ -138,6 +138,22 @@ public record Root(
                 landmarks);
     }
 
+    /** With copies of its manifests, and without the long-lived snapshots, which name another location. */
+    public Root relocated(List<ManifestRef> copies) {
+        return new Root(
+                table,
+                snapshot,
+                boundary,
+                recordNumbers,
+                copies,
+                stateFiles,
+                floors,
+                proposal,
+                condemnedBelow,
+                List.of(),
+                landmarks);
+    }
+
     /** The same version under another name, with copies of its manifests, and without the earlier long-lived snapshots. */
     public Root reissued(CommitId commit, List<ManifestRef> copies) {
         Snapshot renamed = snapshot.withCommit(commit);

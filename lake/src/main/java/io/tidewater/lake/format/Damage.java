@@ -1,0 +1,19 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import java.io.StreamCorruptedException;
+
+/** The failure of an object whose content is wrong. No retry helps, and only its own table is concerned. */
+public final class Damage {
+    private Damage() {}
+
+    public static TidewaterException of(String message) {
+        return new TidewaterException(ErrorCode.INTERNAL, message, new StreamCorruptedException(message));
+    }
+
+    public static boolean isCauseOf(Throwable failure) {
+        return failure instanceof StreamCorruptedException
+                || (failure.getCause() != null && isCauseOf(failure.getCause()));
+    }
+}
