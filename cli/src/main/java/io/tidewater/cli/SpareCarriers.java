@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class SpareCarriers implements AutoCloseable {
         SpareCarriers spares = new SpareCarriers();
         // Once the process is stuck, it may be too late to load the classes that these need.
         spares.carriersCpuNanos();
+        spares.isStartingCarriers();
         spares.scheduler.setParallelism(spares.usualCarriers);
         spares.watcher.start();
         return spares;
@@ -78,7 +80,7 @@ final class SpareCarriers implements AutoCloseable {
     private void lendUntilAnswered() throws InterruptedException {
         int before = scheduler.getParallelism();
         for (long cpuNanos = carriersCpuNanos(); !isAnswered(); cpuNanos = carriersCpuNanos()) {
-            if (carriersCpuNanos() - cpuNanos < BLOCKED_CPU_NANOS) {
+            if (carriersCpuNanos() - cpuNanos < BLOCKED_CPU_NANOS && !isStartingCarriers()) {
                 scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
             }
         }
@@ -94,7 +96,21 @@ final class SpareCarriers implements AutoCloseable {
         return answers.tryAcquire(PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /**
+     * On saturated cores a start takes long and uses no CPU. Whichever thread next wakes a virtual one makes it, be that the
+     * thread of HTTP, so a further loan would only put more of those in the line.
+     */
+    private boolean isStartingCarriers() {
+        return scheduler.getPoolSize() > carriers().count();
+    }
+
     private long carriersCpuNanos() {
+        return carriers()
+                .mapToLong(carrier -> Math.max(0, threads.getThreadCpuTime(carrier.threadId())))
+                .sum();
+    }
+
+    private Stream<Thread> carriers() {
         ThreadGroup all = watcher.getThreadGroup();
         while (all.getParent() != null) {
             all = all.getParent();
@@ -103,9 +119,7 @@ final class SpareCarriers implements AutoCloseable {
         all.enumerate(platform);
         return Arrays.stream(platform)
                 .filter(Objects::nonNull)
-                .filter(thread -> thread.getClass().getName().endsWith("CarrierThread"))
-                .mapToLong(carrier -> Math.max(0, threads.getThreadCpuTime(carrier.threadId())))
-                .sum();
+                .filter(thread -> thread.getClass().getName().endsWith("CarrierThread"));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.node.MemoryPlan;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.task.GrowingPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,12 +53,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")), node.memory().newSpare(), new AtomicLong(spillBytes / 2));
         timer.setRemoveOnCancelPolicy(true);
-        threads = new ThreadPoolExecutor(
-                0,
+        threads = new GrowingPool(
                 node.settings().get(MAX_STATEMENTS),
-                30,
-                TimeUnit.SECONDS,
-                new SynchronousQueue<>(),
                 Thread.ofPlatform().name("engine-", 0).daemon().factory());
 
         MemoryPlan plan = MemoryPlan.of(node.memoryBytes(), node.settings());

@@ -1,0 +1,41 @@
+package io.tidewater.spi.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.spi.testing.Waiting;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class GrowingPoolTest {
+    private static final int CALLERS = 8;
+
+    @Test
+    void aCrowdStartsOneThreadAtATimeAndAllItsTasksRun() throws InterruptedException {
+        CompletableFuture<Boolean> slowStart = new CompletableFuture<>();
+        AtomicInteger starts = new AtomicInteger();
+        CountDownLatch ran = new CountDownLatch(CALLERS);
+        try (GrowingPool pool = new GrowingPool(CALLERS, work -> {
+            starts.incrementAndGet();
+            slowStart.join();
+            return new Thread(work);
+        })) {
+            List<Thread> callers = Stream.generate(() -> Thread.ofPlatform().start(() -> pool.execute(ran::countDown)))
+                    .limit(CALLERS)
+                    .toList();
+            Waiting.await(
+                    "all callers wait",
+                    () -> starts.get() > 0 && callers.stream().allMatch(one -> one.getState() == Thread.State.WAITING));
+            int startsAtOnce = starts.get();
+            slowStart.complete(true);
+            ran.await();
+
+            assertThat(startsAtOnce).isOne();
+        }
+    }
+}
