@@ -1,6 +1,8 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.Delivery;
+import io.tidewater.scan.engine.Parcel;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.task.ScanProtocol.End;
 import io.tidewater.scan.task.ScanProtocol.Task;

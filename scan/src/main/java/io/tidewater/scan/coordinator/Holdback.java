@@ -1,5 +1,6 @@
 package io.tidewater.scan.coordinator;
 
+import io.tidewater.scan.engine.Parcel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

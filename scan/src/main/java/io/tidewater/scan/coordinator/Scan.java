@@ -5,6 +5,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.Delivery;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;

@@ -9,8 +9,10 @@ import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Delivery;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Parcel;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.task.Job;
@@ -37,11 +39,11 @@ final class ScanResult implements Scans.Result {
 
     private final CompletableFuture<Void> fetching = new CompletableFuture<>();
 
-    ScanResult(Engine engine, Job job, Delivery.Room room, Deadline deadline) {
+    ScanResult(Engine engine, Job job, Deadline deadline) {
         this.engine = engine;
         this.job = job;
         this.deadline = deadline;
-        this.delivery = new Delivery(room, deadline);
+        this.delivery = engine.newDelivery(deadline);
         if (job.sql() == null) {
             columns.complete(Results.columnsOf(job.columns()));
         }
@@ -163,11 +165,8 @@ final class ScanResult implements Scans.Result {
 
     void fail(TidewaterException failure) {
         columns.completeExceptionally(failure);
-        try {
-            delivery.fail(failure);
-        } finally {
-            tasks.forEach(RemoteTask::cancel);
-        }
+        delivery.fail(failure);
+        tasks.forEach(RemoteTask::cancel);
     }
 
     private void count(ScanStatistics more) {

@@ -12,7 +12,6 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
@@ -25,8 +24,6 @@ public final class ScanService implements Scans, AutoCloseable {
     private final Scan.Tools tools;
     private final Worker worker;
 
-    private final Delivery.Room room;
-
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
 
@@ -37,7 +34,6 @@ public final class ScanService implements Scans, AutoCloseable {
         this.tools = new Scan.Tools(
                 node, cluster, catalog, cache, ConcurrentHashMap.newKeySet(), timer, new Semaphore(MAX_HEDGES));
         this.worker = worker;
-        this.room = Delivery.Room.of(node.memory(), () -> engine.newSpool(List.of()));
         cluster.subscribe(this::abandonSilentNodes);
     }
 
@@ -46,7 +42,7 @@ public final class ScanService implements Scans, AutoCloseable {
         TableDefinition table =
                 tools.cluster().state().table(request.cut().tableId()).definition();
         Job job = Job.of(table, request);
-        ScanResult result = new ScanResult(engine, job, room, deadline);
+        ScanResult result = new ScanResult(engine, job, deadline);
         Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);
         return result;
     }

@@ -43,6 +43,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
             1, Thread.ofPlatform().name("engine-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final ThreadPoolExecutor threads;
     private final FileSpool.Budget spoolBudget;
+    private final Delivery.Room room;
     private final LongAdder statements;
     private final Supervisor supervisor;
     private final AtomicBoolean isTickDue = new AtomicBoolean();
@@ -52,6 +53,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")), node.memory().newSpare(), new AtomicLong(spillBytes / 2));
+        room = Delivery.Room.of(node.memory(), () -> newSpool(List.of()));
         timer.setRemoveOnCancelPolicy(true);
         threads = new GrowingPool(
                 node.settings().get(MAX_STATEMENTS),
@@ -69,14 +71,17 @@ public final class DuckEngine implements Engine, AutoCloseable {
 
     @Override
     public BatchStream run(Statement statement, Deadline deadline) {
-        Execution execution = start(statement, false, deadline);
-        execution.awaitBound();
-        return execution;
+        return start(statement, false, new Delivery(null, deadline), deadline).awaitBound();
+    }
+
+    @Override
+    public BatchStream runForClient(Statement statement, Deadline deadline) {
+        return start(statement, false, newDelivery(deadline), deadline).awaitBound();
     }
 
     @Override
     public Description describe(Statement statement, Deadline deadline) {
-        try (Execution execution = start(statement, true, deadline)) {
+        try (Execution execution = start(statement, true, new Delivery(null, deadline), deadline)) {
             // It has no rows, so this waits for its end or its failure.
             execution.next();
             return new Description(execution.parameterTypes(), execution.columns());
@@ -91,6 +96,11 @@ public final class DuckEngine implements Engine, AutoCloseable {
     @Override
     public Spool newSpool(List<ResultColumn> columns) {
         return new FileSpool(spoolBudget, columns, 0);
+    }
+
+    @Override
+    public Delivery newDelivery(Deadline deadline) {
+        return new Delivery(room, deadline);
     }
 
     @Override
@@ -111,8 +121,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
         return supervisor.process(deadline).pid();
     }
 
-    private Execution start(Statement statement, boolean describes, Deadline deadline) {
-        Execution execution = new Execution(statement, describes, deadline);
+    private Execution start(Statement statement, boolean describes, Delivery rows, Deadline deadline) {
+        Execution execution = new Execution(statement, describes, rows, deadline);
         statements.increment();
         running.add(execution);
         tickSoon();

@@ -41,6 +41,9 @@ public interface Engine {
      */
     BatchStream run(Statement statement, Deadline deadline);
 
+    /** Like {@link #run}, for a reader that may stop for as long as it likes. The rows wait as {@link Delivery} says. */
+    BatchStream runForClient(Statement statement, Deadline deadline);
+
     /** Binds a statement without running it. Its inputs are not read, and its parameters may be left out. */
     Description describe(Statement statement, Deadline deadline);
 
@@ -49,4 +52,7 @@ public interface Engine {
 
     /** An empty spool that takes no heap, for one thread to fill. */
     Spool newSpool(List<ResultColumn> columns);
+
+    /** An empty one, which shares its room with all others on this node. */
+    Delivery newDelivery(Deadline deadline);
 }

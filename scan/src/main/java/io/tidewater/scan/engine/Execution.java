@@ -18,24 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One running statement. A thread of its own talks to the engine process: it feeds the inputs and queues the result. */
 final class Execution implements BatchStream {
-    private static final long BUFFER_BYTES = 1 << 20;
     private static final int MAX_ATTEMPTS = 3;
 
     private final Bindings bindings;
     private final Request request;
     private final Deadline deadline;
-    private final BatchQueue batches;
+    private final Delivery batches;
     private final CompletableFuture<Boolean> bound = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> parameterTypes = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
     private volatile @Nullable Attempt current;
     private boolean hasGivenRows;
 
-    Execution(Statement statement, boolean describes, Deadline deadline) {
+    Execution(Statement statement, boolean describes, Delivery batches, Deadline deadline) {
         this.bindings = new Bindings(statement.inputs());
         this.request = bindings.request(describes, statement.sql(), Parameters.toRow(statement.parameters()));
         this.deadline = deadline;
-        this.batches = new BatchQueue(BUFFER_BYTES, deadline);
+        this.batches = batches;
     }
 
     /** Runs the statement to its end, and again if it was lost through no fault of its own and has left no trace. */
@@ -56,8 +55,9 @@ final class Execution implements BatchStream {
         batches.end();
     }
 
-    void awaitBound() {
+    Execution awaitBound() {
         await(bound);
+        return this;
     }
 
     List<ResultColumn> parameterTypes() {
@@ -72,6 +72,11 @@ final class Execution implements BatchStream {
     @Override
     public @Nullable ColumnBatch next() {
         return batches.take();
+    }
+
+    @Override
+    public void letGo() {
+        batches.letGo();
     }
 
     @Override
@@ -133,7 +138,7 @@ final class Execution implements BatchStream {
                     case Reply.Columns(var list) -> columns.complete(list);
                     case Reply.Rows(var batch) -> {
                         hasGivenRows = true;
-                        batches.put(batch);
+                        give(batches.pack(List.of(batch), 0));
                     }
                     case Reply.Wanted wanted -> feed(wanted, feeds, attempt, socket);
                     case Reply.Done _, Reply.Failed _ -> {
@@ -152,6 +157,18 @@ final class Execution implements BatchStream {
             attempt.awaitStop();
             throw e;
         }
+    }
+
+    /** The next rows stay with the engine until the reader is ready for them. */
+    private void give(Parcel rows) {
+        try {
+            batches.put(rows);
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+        batches.awaitReader();
+        batches.check();
     }
 
     private void feed(Reply.Wanted wanted, Map<Integer, Feed> feeds, Attempt attempt, EngineSocket socket) {

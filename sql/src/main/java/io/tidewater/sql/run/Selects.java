@@ -184,7 +184,8 @@ final class Selects {
 
         private BatchStream run(String sql, Map<String, Input> named) {
             return query.hold(
-                    engine.run(new Statement(sql, arguments.values(), named), query.deadline()), BatchStream::close);
+                    engine.runForClient(new Statement(sql, arguments.values(), named), query.deadline()),
+                    BatchStream::close);
         }
     }
 

@@ -1,11 +1,7 @@
-package io.tidewater.scan.coordinator;
+package io.tidewater.scan.engine;
 
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Results;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +9,8 @@ import java.util.Queue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One page of a task's rows, wherever it waits for the scan's reader. It changes hands without being read. Any thread may call. */
-final class Parcel implements AutoCloseable {
+/** One page of rows, wherever it waits for its reader. It changes hands without being read. Any thread may call. */
+public final class Parcel implements AutoCloseable {
     /** Rows come back from disk in batches of about this size, so a reader that stops holds little. */
     static final int SLICE_BYTES = 256 << 10;
 
@@ -53,12 +49,12 @@ final class Parcel implements AutoCloseable {
         return page.stream().mapToLong(ColumnBatch::sizeBytes).sum();
     }
 
-    long sizeBytes() {
+    public long sizeBytes() {
         return sizeBytes;
     }
 
     /** Whether some budget counts it, so that it may wait for long. */
-    boolean isCounted() {
+    public boolean isCounted() {
         return giveBack != null || spool != null;
     }
 
@@ -101,6 +97,8 @@ final class Parcel implements AutoCloseable {
         try (Engine.Spool _ = spool;
                 BatchStream _ = spooled) {
             spooled = null;
+        } catch (TidewaterException _) {
+            // The file stays until the node starts again, and is no reason to fail its reader.
         }
     }
 

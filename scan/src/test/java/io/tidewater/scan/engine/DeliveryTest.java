@@ -1,4 +1,4 @@
-package io.tidewater.scan.coordinator;
+package io.tidewater.scan.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,9 +9,6 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.peers.testing.LoopbackNode;
-import io.tidewater.scan.engine.DuckEngine;
-import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +104,25 @@ class DeliveryTest {
         delivery.put(delivery.pack(page, 2 * Delivery.MAX_AHEAD_BYTES));
         assertThatThrownBy(() -> delivery.pack(page, 2 * Delivery.MAX_AHEAD_BYTES))
                 .hasMessage(QueryErrors.timedOut().getMessage());
+    }
+
+    /** The node lends 16 MiB, and admits as much in large rows. */
+    @Test
+    void aStatementWhoseClientHasStoppedHoldsOneLargeRowAndCountsIt() {
+        Statement large = Statement.of("SELECT repeat('x', 10_000_000) || i FROM range(3) r(i)");
+        try (BatchStream lent = engine.runForClient(large, Deadline.afterMillis(60_000));
+                BatchStream admitted = engine.runForClient(large, Deadline.afterMillis(60_000))) {
+            assertThat(Stream.of(lent, admitted).map(BatchStream::next)).doesNotContainNull();
+            assertThat(node.context().memory().lentBytes()).isBetween(20_000_000L, 21_000_000L);
+
+            try (BatchStream small =
+                    engine.runForClient(Statement.of("FROM range(500_000)"), Deadline.afterMillis(60_000))) {
+                assertThat(small.drain().stream()
+                                .mapToInt(ColumnBatch::rowCount)
+                                .sum())
+                        .isEqualTo(500_000);
+            }
+        }
     }
 
     private Delivery holding(List<ColumnBatch> page, long timeoutMillis) {

@@ -1,10 +1,8 @@
-package io.tidewater.scan.coordinator;
+package io.tidewater.scan.engine;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.scan.engine.Engine;
-import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
@@ -18,18 +16,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One scan's rows on their way to its reader. They wait in spare heap or in the spill folder, and the reader fetches them from
+ * The rows of a scan or a statement on their way to its reader. They wait in spare heap or in the spill folder, and the reader fetches them from
  * there itself. So tasks end whether or not it reads, and one that stops holds nothing that others wait for, except for a large
  * row in its hands. Any thread may call, but only one may read at a time.
  */
-final class Delivery {
+public final class Delivery {
     /** How much of a task, or of a round, may wait on the heap. */
-    static final long MAX_HEAP_BYTES = 16 << 20;
+    public static final long MAX_HEAP_BYTES = 16 << 20;
 
     /** Tasks are sized to give far less, so only one over a long backlog of hot rows comes near this. */
-    static final long MAX_AHEAD_BYTES = 1 << 30;
+    public static final long MAX_AHEAD_BYTES = 1 << 30;
 
-    /** Each scan has this much heap of its own, so that a small result never goes to disk. */
+    /** Each has this much heap of its own, so that a small result never goes to disk. */
     private static final long OWN_BYTES = 256 << 10;
 
     /** The reader has this much left when the next task starts. */
@@ -39,7 +37,7 @@ final class Delivery {
     private static final long MAX_WAIT_MILLIS = 30_000;
 
     /**
-     * Where the rows of all a node's scans wait.
+     * Where the rows of all a node's scans and clients' statements wait.
      *
      * @param largeRows admits rows too large to be sliced into their readers' hands
      * @param inHand counts those in the node's pool
@@ -51,7 +49,7 @@ final class Delivery {
         }
     }
 
-    private final Room room;
+    private final @Nullable Room room;
     private final Deadline deadline;
     private final AtomicLong ownBytes = new AtomicLong(OWN_BYTES);
     private volatile @Nullable TidewaterException failure;
@@ -66,7 +64,8 @@ final class Delivery {
     private @Nullable Runnable endOfLargeRow;
     private boolean ended;
 
-    Delivery(Room room, Deadline deadline) {
+    /** @param room null if the reader never stops for long, and has the memory for what it reads */
+    Delivery(@Nullable Room room, Deadline deadline) {
         this.room = room;
         this.deadline = deadline;
     }
@@ -76,7 +75,10 @@ final class Delivery {
      *
      * @param taskBytes what the task has given before
      */
-    Parcel pack(List<ColumnBatch> page, long taskBytes) {
+    public Parcel pack(List<ColumnBatch> page, long taskBytes) {
+        if (room == null) {
+            return Parcel.onHeap(page, null);
+        }
         long bytes = Parcel.sizeOf(page);
         boolean isInStep = taskBytes > MAX_AHEAD_BYTES;
         if (isInStep) {
@@ -108,15 +110,15 @@ final class Delivery {
     }
 
     /** Never waits. It owns the parcel unless it throws. */
-    synchronized void put(Parcel parcel) {
+    public synchronized void put(Parcel parcel) {
         check();
         parcels.add(parcel);
         addedBytes += parcel.sizeBytes();
         notifyAll();
     }
 
-    /** Blocks until the reader has nearly had all that has been put so far, or the scan has failed. */
-    synchronized void awaitReader() {
+    /** Blocks until the reader has nearly had all that has been put so far, or it has failed. */
+    public synchronized void awaitReader() {
         long wantedBytes = addedBytes - LEAD_BYTES;
         while (failure == null && readBytes < wantedBytes) {
             pause();
@@ -124,8 +126,7 @@ final class Delivery {
     }
 
     /** Null at the end. A failure is thrown at once, ahead of the rows that wait. */
-    @Nullable
-    ColumnBatch take() {
+    public @Nullable ColumnBatch take() {
         letGo();
         Parcel parcel;
         synchronized (this) {
@@ -136,8 +137,8 @@ final class Delivery {
             return null;
         }
         long bytes = parcel.uncountedBytesOfNext();
-        if (bytes > LARGE_ROW_BYTES) {
-            admit(bytes);
+        if (room != null && bytes > LARGE_ROW_BYTES) {
+            admit(room, bytes);
         }
         try {
             return parcel.next();
@@ -147,7 +148,7 @@ final class Delivery {
     }
 
     /** The reader no longer has the batch that it took last. */
-    void letGo() {
+    public void letGo() {
         Parcel first;
         synchronized (this) {
             giveBackLargeRow();
@@ -164,13 +165,13 @@ final class Delivery {
         }
     }
 
-    synchronized void end() {
+    public synchronized void end() {
         ended = true;
         notifyAll();
     }
 
     /** The first failure stands. */
-    void fail(TidewaterException cause) {
+    public void fail(TidewaterException cause) {
         List<Parcel> unread;
         synchronized (this) {
             stop(cause);
@@ -181,12 +182,12 @@ final class Delivery {
         unread.forEach(Parcel::close);
     }
 
-    boolean hasFailed() {
+    public boolean hasFailed() {
         return failure != null;
     }
 
-    /** Throws the scan's failure, if it has one. */
-    void check() {
+    /** Throws its failure, if it has one. */
+    public void check() {
         TidewaterException cause = failure;
         if (cause != null) {
             throw cause;
@@ -194,7 +195,7 @@ final class Delivery {
     }
 
     /** Waits for its turn holding nothing that is waited for, or fails with OVERLOADED. */
-    private void admit(long bytes) {
+    private void admit(Room room, long bytes) {
         Deadline patience = deadline.atMostMillis(Math.min(MAX_WAIT_MILLIS, deadline.remainingMillis() * 3L / 4));
         MemoryPool.Reservation turn = room.largeRows().forRequest(bytes, patience, this::check);
         room.inHand().take(bytes);
