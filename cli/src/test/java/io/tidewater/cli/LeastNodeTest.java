@@ -29,6 +29,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -59,6 +60,7 @@ class LeastNodeTest {
     private record Written(String table, String token) {}
 
     private final Random random = new Random(SEED);
+    private final AtomicInteger producers = new AtomicInteger();
     private final Queue<Written> written = new ConcurrentLinkedQueue<>();
 
     @AutoClose
@@ -149,11 +151,12 @@ class LeastNodeTest {
     }
 
     private void write(String table, String csv) {
-        String path = "%s/rows?timeout_ms=%d".formatted(Api.tablePath(table), TIMEOUT.toMillis());
+        String path = "%s/rows?producer=p%d&sequence=0&timeout_ms=%d"
+                .formatted(Api.tablePath(table), producers.incrementAndGet(), TIMEOUT.toMillis());
         JsonNode answer = Stream.generate(() -> send(request("n1", path)
                         .header("Content-Type", "text/csv")
                         .POST(HttpRequest.BodyPublishers.ofString(csv))))
-                .dropWhile(reply -> reply.statusCode() == 429)
+                .dropWhile(reply -> reply.statusCode() == 429 || reply.statusCode() == 503)
                 .map(reply -> parse(reply.body()))
                 .findFirst()
                 .orElseThrow();
