@@ -91,6 +91,7 @@ class PostgresCastsTest extends PostgresFixture {
                 "price = ANY('{0.00012,70000}'::numeric[]) AND len('{}'::numeric[]) = 0",
                 "price = '.00012'::numeric AND price = '+0.00012'::decimal AND price = 0.00012::numeric",
                 "price = CAST('0.00012' AS numeric) AND price = numeric '0.00012'",
+                "price = '0.00012'::numeric::numeric AND price = ('{0.00012}'::numeric[]::numeric[])[1]",
                 "float '0.1234567890123' = 0.1234567890123e0",
                 "E'Z\\u00fcrich \\U0001F600\\u0027\\\\u0041' = 'Zürich \uD83D\uDE00''\\u0041'"
             })
@@ -108,6 +109,15 @@ class PostgresCastsTest extends PostgresFixture {
         withText("INSERT INTO rates SELECT unnest(?::numeric[])", "{0.00012,7}");
         withText("INSERT INTO rates SELECT unnest(?::float[])", "{1234567.125}");
         assertThat(run("FROM rates ORDER BY 1")).containsExactly("0.00012000", "7.00000000", "1234567.12500000");
+    }
+
+    @Test
+    void anArraysLengthDoesNotChangeTheResultThatWasDescribed() throws SQLException {
+        try (Connection prepared = open(2, "prepareThreshold=-1");
+                PreparedStatement select = prepared.prepareStatement("SELECT unnest(?::int[])")) {
+            select.setObject(1, new int[] {4, 5});
+            assertThat(rows(select.executeQuery())).containsExactly("4", "5");
+        }
     }
 
     @Test

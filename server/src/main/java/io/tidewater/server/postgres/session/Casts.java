@@ -48,12 +48,16 @@ final class Casts {
             boolean isArray = is(lexemes, at + 3, "[") && is(lexemes, at + 4, "]");
             int next = at + (isArray ? 5 : 3);
             boolean ends = isCall ? is(lexemes, next, ")") : !is(lexemes, next, "(") && !is(lexemes, next, "[");
+            String type = lexemes.get(at + 2).value();
+            int last = isCall ? next : next - 1;
+            // A driver that writes a value with its cast may put it before the statement's own.
+            boolean isRepeated = is(lexemes, last + 1, "::")
+                    && is(lexemes, last + 2, type)
+                    && !is(lexemes, last + 3, "(")
+                    && is(lexemes, last + 3, "[") == isArray
+                    && (!isArray || is(lexemes, last + 4, "]"));
             return ends
-                    ? new Cast(
-                            isCall ? at - 2 : at,
-                            isCall ? next : next - 1,
-                            lexemes.get(at + 2).value(),
-                            isArray)
+                    ? new Cast(isCall ? at - 2 : at, isRepeated ? last + (isArray ? 4 : 2) : last, type, isArray)
                     : null;
         }
         boolean followsType = lexemes.get(at).kind() == Lexeme.Kind.STRING

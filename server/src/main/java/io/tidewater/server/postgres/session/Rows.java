@@ -16,10 +16,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A result that is read row by row, and can be left and taken up again. */
 final class Rows {
+    private static final Pattern MADE_NAME = Pattern.compile("[(\\[ ]\\$\\d");
+
     private final List<ResultColumn> columns;
     private final Supplier<@Nullable ColumnBatch> batches;
     private final CompletableFuture<Void> cancel;
@@ -64,14 +67,17 @@ final class Rows {
      * column's type, and since a table can change. A value that does not fit exactly fails.
      */
     void showAs(List<ResultColumn> promised) {
-        if (!promised.equals(columns)
-                && !promised.stream()
-                        .map(ResultColumn::name)
-                        .toList()
-                        .equals(columns.stream().map(ResultColumn::name).toList())) {
+        if (!promised.equals(columns) && !namesOf(promised).equals(namesOf(columns))) {
             throw PostgresException.resultTypeChanged();
         }
         shown = promised;
+    }
+
+    /** A name that was made from an expression with a parameter varies with an array's length, so it does not count. */
+    private static List<String> namesOf(List<ResultColumn> columns) {
+        return columns.stream()
+                .map(column -> MADE_NAME.matcher(column.name()).find() ? "" : column.name())
+                .toList();
     }
 
     /** Moves to the next row, if there is one. */
