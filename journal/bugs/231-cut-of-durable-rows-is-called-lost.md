@@ -13,7 +13,7 @@ It is added where cuts leave for clients: results, short reads and watermarks. T
 **What was weighed, and not built.** Cuts could name the last row alone. But mirrors and kept rollups notice a loss by the epoch of a fresh position, and cuts would fall below watermarks.
 Lowering every token of an earlier incarnation would need no second check, but would change cuts that were good as they stood.
 
-**Cost.** Two to ten bytes in a token for each partition that has had no row in its epoch. Earlier clients pass over them. A node's first answer with a new start record waits for one more round trip, and for up to 1 s if no replica answers.
+**Cost.** Two to ten bytes in a token for each partition that has had no row in its epoch. Earlier clients pass over them. A node's first answer with a new start record waits for one more round trip, for 1 s if no replica can be reached, and for up to 5 s if all are that busy.
 
 **What is left.** Tokens of earlier releases, those that a Java client of one has passed on, and those given out while none of the partition's replicas answered do not have the last row. For them nothing can tell.
 

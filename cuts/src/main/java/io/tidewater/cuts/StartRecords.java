@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * any replica can say it, and is asked once.
  */
 final class StartRecords {
-    private static final long ASK_MILLIS = 1_000;
+    /** For replicas that are busy. The fan-out gives up on those that are frozen or cut off after a second. */
+    private static final long ASK_MILLIS = 5_000;
+
+    private static final long ASK_AGAIN_MILLIS = 1_000;
     /** For each partition, since stages and readers of old cuts can stand in different epochs. */
     private static final int KEPT_EPOCHS = 4;
 
@@ -42,7 +45,7 @@ final class StartRecords {
         final CompletableFuture<Void> asked = new CompletableFuture<>();
 
         final AtomicInteger unanswered = new AtomicInteger();
-        volatile Deadline askAgain = Deadline.afterMillis(2 * ASK_MILLIS);
+        volatile Deadline askAgain = Deadline.afterMillis(ASK_AGAIN_MILLIS);
         volatile long lastRow = Token.UNKNOWN;
 
         Start(Token.Mark mark) {
@@ -123,7 +126,7 @@ final class StartRecords {
             kept.set(slot, start);
             due.add(start);
         } else if (start.lastRow == Token.UNKNOWN && start.askAgain.hasPassed()) {
-            start.askAgain = Deadline.afterMillis(2 * ASK_MILLIS);
+            start.askAgain = Deadline.afterMillis(ASK_AGAIN_MILLIS);
             due.add(start);
         }
         return start;

@@ -53,6 +53,9 @@ final class HotLog implements HotTier, SealSource {
 
     @Override
     public CompletableFuture<List<Long>> lastRowsBefore(List<Token.Mark> starts) {
+        if (!thread.isRunning()) {
+            return HotTier.super.lastRowsBefore(starts);
+        }
         CompletableFuture<List<Long>> answer = new CompletableFuture<>();
         thread.submit(
                 () -> answer.complete(starts.stream().map(node::lastRowBefore).toList()),
