@@ -270,6 +270,18 @@ class UpkeepTest {
     }
 
     @Test
+    void expiredRowsAreMergedWhileTheirFloorWaitsForTheController() {
+        start(Tables.readings(3, TimeUnit.DAYS.toMillis(10)));
+        cluster.hasQuorum = false;
+        writeFiles(12);
+        awaitFiles(1);
+        cluster.assertAllDurable();
+
+        cluster.hasQuorum = true;
+        awaitFiles(0);
+    }
+
+    @Test
     void aDroppedTableIsDeletedOnceNoQueryUsesItAndCannotComeBack() {
         start(Tables.readings(3), "compaction.enabled", "false");
         writeFiles(3);

@@ -54,7 +54,8 @@ final class Expirer {
             expired.forEach(entry -> busy.add(entry.key()));
         }
         List<FileEntry> old = needs.getOrDefault(Need.FLOOR, List.of());
-        if (!old.isEmpty() && (FloorStep.isUnderWay(root) || proposeFloor(root, time, old))) {
+        // A floor can wait long for the controller, and files that may not be merged would stop the table's writes.
+        if (!old.isEmpty() && !FloorStep.isUnderWay(root) && proposeFloor(root, time, old)) {
             old.forEach(entry -> busy.add(entry.key()));
         }
         return needs.getOrDefault(Need.REWRITE, List.of());

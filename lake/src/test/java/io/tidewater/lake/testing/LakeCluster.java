@@ -54,6 +54,7 @@ public final class LakeCluster implements AutoCloseable {
     public final OutsideReader outside = new OutsideReader(store);
     public final FakeLog log;
     public volatile List<Assignment> assignments = List.of();
+    public volatile boolean hasQuorum = true;
 
     private final Path directory;
     private final Map<String, String> settings;
@@ -154,6 +155,9 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     private synchronized void alterThrough(Node node, TableDefinition next) {
+        if (!hasQuorum) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The controller has no quorum");
+        }
         if (next.revision() != table.revision() + 1) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The table was changed meanwhile");
         }
