@@ -45,8 +45,8 @@ final class Admissions {
         logsDiscarded = true;
     }
 
-    /** The operator's word was for the incarnation that has now started, and allows no further one. */
-    void founded() {
+    /** It was for the wait that has now ended, and allows no later restore. */
+    void forgetOperatorsWord() {
         logsDiscarded = false;
     }
 

@@ -127,6 +127,7 @@ public final class Controller {
         if (waits && waitingFor == null) {
             waitingFor = RECORD;
         } else if (!waits && RECORD.equals(waitingFor)) {
+            admissions.forgetOperatorsWord();
             waitingFor = null;
             planWanted = true;
         }
@@ -248,7 +249,7 @@ public final class Controller {
         if (proposal.change().version() != state.version()) {
             if (proposal.adopting()) {
                 waitingFor = null;
-                admissions.founded();
+                admissions.forgetOperatorsWord();
             }
             unbalanced = true;
         }

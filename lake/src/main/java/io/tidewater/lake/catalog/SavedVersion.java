@@ -3,8 +3,13 @@ package io.tidewater.lake.catalog;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +21,15 @@ import java.util.Objects;
  */
 public final class SavedVersion {
     private static final String FOLDER = "catalog";
+    private static final String NUMBERS = "seen";
     private static final long INTERVAL_MILLIS = 10_000;
 
     /** @param manifests by key, the entries of those that were in memory */
     record Content(Root root, Map<String, List<FileEntry>> manifests) {}
 
     private final VersionFile<Content> file;
+    private final Path numberFile;
+    private long notedVersion;
     private long savedVersion;
     private long savedFloorCount;
     private int unsavedManifests;
@@ -30,9 +38,10 @@ public final class SavedVersion {
 
     SavedVersion(Path nodeDirectory, long tableId) {
         file = new VersionFile<>(nodeDirectory.resolve(FOLDER).resolve(Long.toString(tableId)), Content.class);
+        numberFile = nodeDirectory.resolve(NUMBERS).resolve(Long.toString(tableId));
     }
 
-    /** By table ID, the number of each version that can be read. */
+    /** By table ID, the number of the newest version that this node is known to have seen. */
     public static Map<Long, Long> numbersIn(Path nodeDirectory) {
         Map<Long, Long> numbers = new HashMap<>();
         for (File saved : Objects.requireNonNullElse(
@@ -41,6 +50,17 @@ public final class SavedVersion {
                     .read()
                     .map(Content::root)
                     .ifPresent(root -> numbers.put(root.table().id(), root.version()));
+        }
+        for (File noted : Objects.requireNonNullElse(
+                nodeDirectory.resolve(NUMBERS).toFile().listFiles(), new File[0])) {
+            try {
+                ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(noted.toPath()));
+                if (bytes.remaining() == 3 * Long.BYTES && bytes.getLong(8) == ~bytes.getLong(16)) {
+                    numbers.merge(bytes.getLong(0), bytes.getLong(8), Math::max);
+                }
+            } catch (IOException e) {
+                Trouble.report("Reading " + noted, e);
+            }
         }
         return numbers;
     }
@@ -52,6 +72,9 @@ public final class SavedVersion {
      * @return whether it has saved it
      */
     synchronized boolean save(KnownVersion known, boolean now) {
+        if (!deleted && known.version() > notedVersion) {
+            note(known);
+        }
         long floorCount = known.root().table().floorCount();
         if (deleted || !(now || floorCount != savedFloorCount || Threads.nowMillis() >= dueMillis)) {
             return false;
@@ -68,6 +91,21 @@ public final class SavedVersion {
         return true;
     }
 
+    /** Each version's number is written at once, in place and without a sync, so that an old copy is noticed after a crash too. */
+    private void note(KnownVersion known) {
+        notedVersion = known.version();
+        ByteBuffer bytes = ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(known.root().table().id())
+                .putLong(notedVersion)
+                .putLong(~notedVersion);
+        try {
+            Files.createDirectories(numberFile.getParent());
+            Files.write(numberFile, bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            Trouble.report("Saving " + numberFile, e);
+        }
+    }
+
     /** Gives the catalog the saved version, if there is one. */
     void loadInto(NodeCatalog catalog) {
         file.read().ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
@@ -76,5 +114,6 @@ public final class SavedVersion {
     synchronized void delete() {
         deleted = true;
         file.delete();
+        new VersionFile<>(numberFile, Long.class).delete();
     }
 }

@@ -1,0 +1,29 @@
+package io.tidewater.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.spi.cluster.ClusterState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OperatorsWordTest {
+    @Test
+    void aDiscardThatWasGivenDuringAnotherWaitOverrulesNoLaterObjection() {
+        ControlState state =
+                new ControlState(new ClusterState(1, 1, Map.of(), Map.of()), List.of(), Map.of(), Ledger.EMPTY);
+        Controller controller = new Controller(state, List.of(), Simulation.TIMING, 4, false, null, 0);
+        controller.awaitRecord(true);
+        controller.request(new ControlProtocol.Request(1, new Command.DiscardLogs()));
+        controller.awaitRecord(false);
+
+        assertThat(controller.prepareFounding(ClusterRecord.NONE, "an operator"))
+                .isZero();
+        assertThat(controller.waitingFor()).isEqualTo("an operator");
+    }
+}
