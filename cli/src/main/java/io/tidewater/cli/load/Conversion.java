@@ -10,15 +10,19 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowAssembler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a file's rows into batches, as the survey decided. */
 record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
+    private static final int DIGITS_OF_A_REAL = 7;
+
     /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. Returns its size. */
     int rehearse(List<Row> chunk) {
         try {
@@ -48,10 +52,7 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
                 String field = row.value(reading.index());
                 Records.Form form = row.form(reading.index());
                 if (field != null && !Trial.isNull(field, form, reading.type(), options)) {
-                    String text = Objects.requireNonNullElse(
-                            Trial.standard(field, form, reading.type(), reading.convention()), field);
-                    rows.beginValue(targets.get(column));
-                    rows.addText(targets.get(column), text.toCharArray(), 0, text.length());
+                    add(rows, targets.get(column), field, form, reading);
                 }
             }
             rows.endRow();
@@ -59,10 +60,46 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
         return rows.finish();
     }
 
-    /** Whether a run that read the file in this way made the batch of this chunk, under any schema that the table has had. */
-    boolean made(WrittenBatch written, List<Row> chunk) {
+    private static void add(
+            RowAssembler rows, ColumnBuilder target, String field, Records.Form form, Survey.Reading reading) {
+        rows.beginValue(target);
+        Number whole = largeWholeNumber(field, form);
+        if (whole == null || !Convention.of(reading.type()).contains(Convention.POINT)) {
+            String text = Objects.requireNonNullElse(
+                    Trial.standard(field, form, reading.type(), reading.convention()), field);
+            rows.addText(target, text.toCharArray(), 0, text.length());
+            return;
+        }
+        try {
+            target.add(whole);
+        } catch (IllegalArgumentException e) {
+            throw rows.invalidValue(target, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** A typed number whose last digits could change on the way through text, or else null. */
+    private static @Nullable Number largeWholeNumber(String field, Records.Form form) {
+        if (form == Records.Form.WHOLE) {
+            return field.length() > DIGITS_OF_A_REAL ? new BigInteger(field) : null;
+        }
+        if ((form != Records.Form.REAL && form != Records.Form.DOUBLE)
+                || !Character.isDigit(field.charAt(field.length() - 1))) {
+            return null;
+        }
+        double value = form == Records.Form.REAL ? Float.parseFloat(field) : Double.parseDouble(field);
+        return Math.abs(value) >= (form == Records.Form.REAL ? 0x1p24 : 0x1p53) ? Double.valueOf(value) : null;
+    }
+
+    /**
+     * Whether a run that read the file in this way made the batch of this chunk, under any schema that the table has had.
+     *
+     * @param mayLackColumns whether that schema may be from before the table gained some of the file's columns
+     */
+    boolean made(WrittenBatch written, List<Row> chunk, boolean mayLackColumns) {
         return written.schemas().reversed().stream()
-                .flatMap(earlier -> under(earlier).stream())
+                .map(this::under)
+                .filter(conversion -> conversion.readings.size() == readings.size()
+                        || (mayLackColumns && !conversion.readings.isEmpty()))
                 .distinct()
                 .anyMatch(conversion -> {
                     try {
@@ -73,8 +110,8 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
                 });
     }
 
-    /** Empty if that schema lacks one of the file's columns. Equal ones make equal batches. */
-    private Optional<Conversion> under(Schema earlier) {
+    /** It leaves out the file's columns that this schema lacks. Equal ones make equal batches. */
+    private Conversion under(Schema earlier) {
         List<Survey.Reading> adapted = new ArrayList<>();
         for (Survey.Reading reading : readings) {
             int fieldId = schema.find(reading.name()).orElseThrow().fieldId();
@@ -82,15 +119,12 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
                     .or(() -> earlier.columns().stream()
                             .filter(one -> one.fieldId() == fieldId)
                             .findAny());
-            if (column.isEmpty()) {
-                return Optional.empty();
-            }
-            adapted.add(new Survey.Reading(
-                    reading.index(), column.get().name(), column.get().type(), reading.convention()));
+            column.ifPresent(found ->
+                    adapted.add(new Survey.Reading(reading.index(), found.name(), found.type(), reading.convention())));
         }
         List<Column> columns =
                 new Conversion(earlier, adapted, options).filled().columns();
-        return Optional.of(new Conversion(new Schema(1, columns, schema.lastFieldId()), adapted, options));
+        return new Conversion(new Schema(1, columns, schema.lastFieldId()), adapted, options);
     }
 
     /** Only the file's columns, since a table's others would count toward the size of a write. */

@@ -9,8 +9,10 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.log.ProducerState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -35,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
- * by its own text alone. A second run therefore finds how many batches are written, checks that the last of them is the one
- * that it would have sent, and goes on from there.
+ * by its own text alone. A second run therefore finds how many batches are written, checks that those that the cluster
+ * remembers are the ones that it would have sent, and goes on from there.
  */
 public final class Loader {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -78,9 +80,9 @@ public final class Loader {
         Optional<Table> existing = findTable();
         Schema schema = existing.map(Table::schema).orElse(null);
         Survey survey = survey(file, schema);
-        List<Survey> others = new ArrayList<>();
+        List<Survey.Later> others = new ArrayList<>();
         for (Path other : schema == null ? later : List.<Path>of()) {
-            others.add(survey(other, null));
+            others.add(new Survey.Later(other, survey(other, null)));
         }
         Survey.Findings findings = check(file, schema, records -> {
             Survey.Findings found = survey.findings(others);
@@ -166,19 +168,24 @@ public final class Loader {
     private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
         Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
         long skipped = 0;
-        List<Row> last = List.of();
+        boolean lacksColumns = false;
         Iterator<List<Row>> chunks = Chunks.of(records).iterator();
-        for (long left = producer.nextSequence(); left > 0; left--) {
+        for (long sequence = 0; sequence < producer.nextSequence(); sequence++) {
             if (!chunks.hasNext()) {
                 throw readOtherwise(file);
             }
-            last = chunks.next();
-            skipped += last.size();
+            List<Row> chunk = chunks.next();
+            skipped += chunk.size();
+            if (sequence >= producer.nextSequence() - ProducerState.REMEMBERED_BATCHES) {
+                WrittenBatch written = Deadline.awaitWithoutLimit(table.recall(producer.id(), sequence));
+                boolean isSame = conversion.made(written, chunk, false);
+                if (!isSame && !conversion.made(written, chunk, true)) {
+                    throw readOtherwise(file);
+                }
+                lacksColumns |= !isSame;
+            }
         }
-        if (skipped > 0
-                && skipped < findings.rowCount()
-                && !conversion.made(
-                        Deadline.awaitWithoutLimit(table.recall(producer.id(), producer.nextSequence() - 1)), last)) {
+        if (lacksColumns && skipped < findings.rowCount()) {
             throw readOtherwise(file);
         }
         AtomicLong sent = new AtomicLong(skipped);

@@ -177,6 +177,10 @@ final class ParquetRecords implements Records {
         return switch (types.get(index).kind()) {
             case TEXT -> Form.TEXT;
             case BLOB -> Form.BYTES;
+            case INTEGER, BIGINT -> Form.WHOLE;
+            case DECIMAL -> types.get(index).scale() == 0 ? Form.WHOLE : Form.LITERAL;
+            case REAL -> Form.REAL;
+            case DOUBLE -> Form.DOUBLE;
             default -> Form.LITERAL;
         };
     }

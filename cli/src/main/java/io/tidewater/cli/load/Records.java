@@ -23,10 +23,20 @@ interface Records extends AutoCloseable {
         STRING,
         /** A number or other typed value, in its standard spelling. */
         LITERAL,
+        /** A Parquet integer, which no column may round. */
+        WHOLE,
+        /** A Parquet float, in its shortest spelling. */
+        REAL,
+        /** A Parquet double, in its shortest spelling. */
+        DOUBLE,
         /** A Parquet string. Unlike a JSON string, it is never base64 for bytes. */
         TEXT,
         /** Parquet bytes, in base64. Older writers store text so. */
-        BYTES
+        BYTES;
+
+        boolean isLiteral() {
+            return this == LITERAL || this == WHOLE || this == REAL || this == DOUBLE;
+        }
     }
 
     /** {@code schema} is the table's, if it exists. */

@@ -5,6 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,9 @@ final class Survey {
         }
     }
 
+    /** The survey, without a schema, of a file that will go into the same new table. */
+    record Later(Path file, Survey survey) {}
+
     /** {@code target} is null for a table that is yet to be made, and for a column that is left out. */
     private record Source(String name, @Nullable Column target, List<Trial> trials) {}
 
@@ -75,8 +79,8 @@ final class Survey {
         return whole;
     }
 
-    /** @param others surveys without a schema of the files that will go into the same new table, whose values a guess must hold too */
-    Findings findings(List<Survey> others) throws IOException {
+    /** @param others the files whose values a guess must hold too */
+    Findings findings(List<Later> others) throws IOException {
         return new Findings(readings(others), rowCount);
     }
 
@@ -103,12 +107,56 @@ final class Survey {
     }
 
     private boolean has(String column, Predicate<Trial> isWanted) {
+        return sourcesOf(column).stream()
+                .allMatch(source -> source.trials().stream().anyMatch(isWanted.and(this::isPossible)));
+    }
+
+    private List<Source> sourcesOf(String column) {
         return sources.stream()
                 .filter(source -> source.name().equalsIgnoreCase(column) || ColumnNames.areAlike(source.name(), column))
                 .filter(source -> source.trials().stream().anyMatch(Trial::hasValues))
-                .allMatch(source -> source.trials().stream()
-                        .anyMatch(trial ->
-                                isWanted.test(trial) && !trial.isHopeless() && !trial.isDoubtful(options.given())));
+                .toList();
+    }
+
+    private boolean isPossible(Trial trial) {
+        return !trial.isHopeless() && !trial.isDoubtful(options.given());
+    }
+
+    /** Whether a type that they allow holds their values under the convention that each would have as the first file. It may ask. */
+    private static boolean holdsAsSpelled(List<Later> others, String column, ColumnType type) throws IOException {
+        for (Later other : others) {
+            try {
+                if (!other.survey.holdsAsSpelled(column, type)) {
+                    return false;
+                }
+            } catch (IOException e) {
+                throw new IOException("its new table is also for %s: %s".formatted(other.file, e.getMessage()), e);
+            }
+        }
+        return true;
+    }
+
+    private boolean holdsAsSpelled(String column, ColumnType type) throws IOException {
+        for (Source source : sourcesOf(column)) {
+            for (Trial trial : source.trials()) {
+                if (trial.type.equals(type)
+                        && isPossible(trial)
+                        && trial.failure(column, conventionOf(source, trial), options.given())
+                                .isPresent()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private Convention conventionOf(Source source, Trial trial) throws IOException {
+        Set<Convention> proven = sources.stream()
+                .flatMap(each -> each.trials().stream())
+                .filter(this::isPossible)
+                .flatMap(each -> each.provenConvention().stream())
+                .collect(Collectors.toSet());
+        return trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
     }
 
     private Survey see(List<Row> chunk) {
@@ -219,33 +267,24 @@ final class Survey {
         lastRowWithValue[target.fieldId()] = rowCount;
     }
 
-    private List<Reading> readings(List<Survey> others) throws IOException {
-        Set<Convention> proven = sources.stream()
-                .flatMap(source -> source.trials().stream())
-                .filter(trial -> !trial.isHopeless() && !trial.isDoubtful(options.given()))
-                .flatMap(trial -> trial.provenConvention().stream())
-                .collect(Collectors.toSet());
+    private List<Reading> readings(List<Later> others) throws IOException {
         List<Reading> readings = new ArrayList<>();
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
             for (Trial trial : source.trials()) {
                 boolean lastResort = trial.equals(source.trials().getLast());
                 boolean isGoodGuess = trial.hasValues()
-                        && !trial.isHopeless()
-                        && !trial.isDoubtful(options.given())
-                        && others.stream().allMatch(other -> other.allows(source.name(), trial.type));
+                        && isPossible(trial)
+                        && others.stream().allMatch(other -> other.survey.allows(source.name(), trial.type));
                 if (!lastResort && !isGoodGuess) {
                     continue;
                 }
-                if (lastResort && !others.stream().allMatch(other -> other.isKeptBy(source.name(), trial.type))) {
-                    throw new IOException(
-                            "its column %s is a %s, which could change the values of a later file; create the table first"
-                                    .formatted(source.name(), trial.type));
+                if (lastResort) {
+                    requireKept(others, source.name(), trial.type);
                 }
-                Convention convention =
-                        trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
+                Convention convention = conventionOf(source, trial);
                 Optional<String> failure = trial.failure(source.name(), convention, options.given());
-                if (failure.isEmpty()) {
+                if (failure.isEmpty() && (lastResort || holdsAsSpelled(others, source.name(), trial.type))) {
                     readings.add(new Reading(index, source.name(), trial.type, convention));
                     break;
                 } else if (lastResort) {
@@ -254,5 +293,15 @@ final class Survey {
             }
         }
         return readings;
+    }
+
+    private static void requireKept(List<Later> others, String column, ColumnType declared) throws IOException {
+        ColumnType asGuessed = declared.equals(ColumnType.INTEGER) ? ColumnType.BIGINT : declared;
+        if (!others.stream().allMatch(other -> other.survey.isKeptBy(column, declared))
+                || !holdsAsSpelled(others, column, asGuessed)) {
+            throw new IOException(
+                    "its column %s is a %s, which could change the values of a later file; create the table first"
+                            .formatted(column, declared));
+        }
     }
 }

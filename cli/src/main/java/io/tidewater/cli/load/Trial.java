@@ -99,7 +99,7 @@ final class Trial {
     /** Whether a field stands for null in a column of this type. */
     static boolean isNull(@Nullable String field, Records.Form form, ColumnType type, LoadOptions options) {
         return field == null
-                || (form != Records.Form.LITERAL
+                || (!form.isLiteral()
                         && form != Records.Form.BYTES
                         && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field))));
     }
@@ -115,7 +115,7 @@ final class Trial {
         boolean intoBytes = type.equals(ColumnType.BLOB);
         return switch (form) {
             case FIELD, STRING -> Spellings.standard(field, type, convention);
-            case LITERAL -> intoBytes ? null : field;
+            case LITERAL, WHOLE, REAL, DOUBLE -> intoBytes ? null : field;
             case TEXT ->
                 intoBytes
                         ? Base64.getEncoder().encodeToString(field.getBytes(UTF_8))
@@ -140,7 +140,7 @@ final class Trial {
         }
         hasValues = true;
         Records.Form form = row.form(index);
-        if (form != Records.Form.LITERAL) {
+        if (!form.isLiteral()) {
             doubts.forEach(doubt -> doubt.see(field, row));
         }
         String earlier = null;
@@ -309,7 +309,7 @@ final class Trial {
                         && !field.startsWith("+")
                         && WHOLE.matcher(standard).matches();
             case DOUBLE ->
-                form == Records.Form.LITERAL
+                form.isLiteral()
                         ? !WHOLE.matcher(standard).matches() || standard.length() < 16
                         : form == Records.Form.FIELD
                                 && !CODE.matcher(standard).matches()

@@ -129,6 +129,18 @@ class FaithfulLoadTest {
     }
 
     @Test
+    void aWholeParquetNumberKeepsEveryDigitOrIsRefused() throws Exception {
+        Path floating = parquet("SELECT pow(2, 60) AS a, pow(2, 30)::REAL AS b, 0.1::REAL AS c, 16777216 AS d");
+        assertThat(load(floating, "a BIGINT, b DOUBLE, c DOUBLE, d REAL", null))
+                .isEqualTo("1152921504606846976,1.073741824E9,0.1,1.6777216E7");
+
+        assertThatThrownBy(() -> load(parquet("SELECT 9007199254740993 AS a"), "a DOUBLE", null))
+                .hasMessageContaining("9007199254740993 does not fit in DOUBLE");
+        assertThatThrownBy(() -> load(parquet("SELECT 16777217 AS a"), "a REAL", null))
+                .hasMessageContaining("16777217 does not fit in REAL");
+    }
+
+    @Test
     void aParquetDecimalThatWouldBeRoundedIsRefused() throws Exception {
         Path file = parquet("SELECT {'x': [1]} AS nested, 1.5::DECIMAL(38,2) AS wide");
         // DuckDB writes no more than 38 digits. In the footer, a scale of 2 and that precision read 15 04 15 4C.

@@ -94,6 +94,52 @@ class WholeFilesTest {
     }
 
     @Test
+    void aLaterFileOfANewTableIsReadAsIfItWereTheFirst() throws IOException {
+        String january = write("jan.csv", "meter,kwh\n7,3\n");
+        String commas = write("feb.csv", "meter\tkwh\n7\t1,234\n");
+        String points = write("mar.csv", "meter,kwh\n7,2.500\n");
+
+        assertThat(cluster.command("load", "months", january, commas, "--create")
+                        .err())
+                .contains("feb.csv", "'1,234' could be 1234 or 1.234");
+        cluster.command("load", "months", january, commas, "--create", "--decimal", "comma");
+        cluster.command("load", "pointed", january, points, "--create");
+
+        assertThat(rowsOf("SELECT kwh FROM months ORDER BY 1")).isEqualTo("[[1.234],[3.0]]");
+        assertThat(rowsOf("SELECT kwh FROM pointed ORDER BY 1")).isEqualTo("[[2.5],[3.0]]");
+    }
+
+    @Test
+    void aFileThatWasReadOtherwiseIsNotReportedAsLoaded() throws IOException {
+        cluster.sql("CREATE TABLE reread (a INTEGER, b TEXT)");
+        String padded = write("padded.csv", "a,b\n1,2\n,\n,\n");
+        // Its first batch ends at the same row either way, so only that batch differs.
+        String gap = write("gap.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(100_000) + "\n").repeat(15));
+
+        for (String file : List.of(padded, gap)) {
+            cluster.command("load", "reread", file, "--empty-rows", "skip");
+            assertThat(cluster.command("load", "reread", file, "--empty-rows", "keep")
+                            .err())
+                    .contains("read it otherwise");
+            assertThat(cluster.command("load", "reread", file, "--empty-rows", "skip")
+                            .out())
+                    .contains("loaded 0 rows");
+        }
+        assertThat(rowsOf("SELECT count(*) FROM reread")).isEqualTo("[[17]]");
+    }
+
+    @Test
+    void aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn() throws IOException {
+        cluster.sql("CREATE TABLE regions (id INTEGER)");
+        Files.createDirectory(files.resolve("region=north"));
+        String file = write("region=north/part.csv", "id\n1\n");
+        cluster.command("load", "regions", file);
+        cluster.sql("ALTER TABLE regions ADD COLUMN region TEXT");
+
+        assertThat(cluster.command("load", "regions", file).out()).contains("an earlier run had loaded 1");
+    }
+
+    @Test
     void aGzipFileThatIsCutOffBetweenItsMembersIsRefused() throws IOException {
         cluster.sql("CREATE TABLE zipped (id BIGINT)");
         ByteArrayOutputStream member = new ByteArrayOutputStream();
