@@ -98,6 +98,24 @@ def test_other_rows_after_half_a_write_are_all_written(client, table, monkeypatc
     assert client.producer(table, "job").next_sequence == 1
 
 
+@pytest.mark.parametrize("again", [range(800), range(200, 800), range(400, 800)])
+def test_a_job_that_dies_after_writes_that_failed_in_part_doubles_nothing(client, table, monkeypatch, again):
+    """A call may have gone on with the failed write or given it up, so the rows of any call may come again."""
+    producer = client.producer(table, "job")
+    for first in (0, 200):
+        fail_once(monkeypatch, first // 100 + 2, False, TidewaterError("INVALID_ROW", "No", outcome="not_written"))
+        with pytest.raises(TidewaterError) as failure:
+            producer.write(as_arrow(range(first, first + 400)))
+        assert (failure.value.outcome, failure.value.rows_written) == ("partly_written", 200)
+    fail_once(monkeypatch, 5, arrives=True)
+    with pytest.raises(TidewaterError, match="No answer"):
+        producer.write(as_arrow(range(400, 800)))
+
+    client.producer(table, "job").write(as_arrow(again))
+
+    assert stored(client, table) == list(range(800))
+
+
 def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypatch):
     fail_once(monkeypatch, 1, arrives=True)
     with pytest.raises(TidewaterError):

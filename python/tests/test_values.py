@@ -42,3 +42,50 @@ def test_a_numpy_time_stays_a_time(client, table):
     ack = client.producer(table).write([{"ts": numpy.datetime64("2027-01-05T10:00:00", "ns")}])
 
     assert client.query(f"SELECT ts::TEXT AS ts FROM {table}", after=ack).to_dicts() == [{"ts": "2027-01-05 10:00:00"}]
+
+
+def test_a_missing_value_is_null(client, table):
+    client.query(f"CREATE TABLE {table} (kwh DOUBLE, note TEXT, frame BLOB)")
+    missing = [numpy.ma.masked, numpy.ma.array(7, mask=True), pandas.NaT, pandas.NA, numpy.datetime64("NaT", "s")]
+
+    client.producer(table).write(
+        [{"kwh": numpy.float32(4.5), "note": "", "frame": b"1"}]
+        + [{"kwh": value, "note": value, "frame": value} for value in missing]
+    )
+
+    rows = client.query(f"FROM {table} ORDER BY _position").to_dicts()
+    assert [tuple(row.values()) for row in rows] == [(4.5, "", b"1")] + [(None, None, None)] * len(missing)
+    assert client.query("SELECT $1::DOUBLE AS n", [numpy.ma.masked]).to_dicts() == [{"n": None}]
+
+
+@pytest.mark.parametrize("value", [numpy.timedelta64(3, "Y"), numpy.timedelta64(3, "ns"), numpy.array([3])])
+def test_a_value_that_is_more_than_a_number_is_not_taken_for_one(client, table, value):
+    client.query(f"CREATE TABLE {table} (n BIGINT)")
+
+    with pytest.raises(TypeError, match="no type for"):
+        client.producer(table).write([{"n": value}])
+
+
+def test_a_period_is_not_taken_for_its_ordinal(client, table):
+    client.query(f"CREATE TABLE {table} (month BIGINT)")
+
+    with pytest.raises(TidewaterError, match=r"pandas\.period"):
+        client.producer(table).write(pandas.DataFrame({"month": pandas.period_range("2027-01", periods=2, freq="M")}))
+
+
+def test_an_index_that_differs_from_the_column_of_its_name_is_not_dropped(client, table):
+    client.query(f"CREATE TABLE {table} (wh BIGINT)")
+    frame = pandas.DataFrame({"wh": [5, 5]}).groupby("wh").agg({"wh": "sum"})
+
+    with pytest.raises(TidewaterError, match="index") as refusal:
+        client.producer(table).write(frame)
+
+    assert (refusal.value.code, refusal.value.outcome) == ("INVALID_ROW", "not_written")
+
+
+def test_whole_numbers_beside_a_null_keep_their_digits_in_pandas(client):
+    frame = client.query("FROM (VALUES (8949020000012345671, 1), (NULL, 2)) AS t (icc, n) ORDER BY n").to_pandas()
+
+    assert int(frame.icc[0]) == 8949020000012345671
+    assert frame.icc.isna().tolist() == [False, True]
+    assert frame.n.dtype == numpy.int32

@@ -40,7 +40,15 @@ class Result:
     behind: list[tuple[str, int]]
 
     def to_pandas(self) -> "pandas.DataFrame":
-        return self.arrow.to_pandas()
+        """Whole numbers with a NULL among them get pandas' nullable type, since floats would round them."""
+        import pandas
+
+        frame = self.arrow.to_pandas()
+        for index, column in enumerate(self.arrow.columns):
+            if column.null_count and pyarrow.types.is_integer(column.type):
+                nullable = pandas.Int32Dtype() if column.type == pyarrow.int32() else pandas.Int64Dtype()
+                frame.isetitem(index, column.to_pandas(types_mapper={column.type: nullable}.get).array)
+        return frame
 
     def to_dicts(self) -> list[dict[str, Any]]:
         rows: list[dict[str, Any]] = self.arrow.to_pylist()

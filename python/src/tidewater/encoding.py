@@ -21,16 +21,32 @@ Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.Record
 _BYTES = (bytes, bytearray, memoryview)
 
 
+def _is_missing(value: object) -> bool:
+    """Whether it is None, or what NumPy or pandas have in its place. Neither need be installed."""
+    if value is None or type(value).__name__ in ("NAType", "NaTType"):
+        return True
+    if getattr(value, "ndim", None) != 0:
+        return False
+    return bool(getattr(value, "mask", False)) or (_kind(value) in ("m", "M") and str(value) == "NaT")
+
+
+def _kind(value: object) -> str:
+    return getattr(getattr(value, "dtype", None), "kind", "")
+
+
 def _plain(value: object) -> object:
+    if _is_missing(value):
+        return None
     if isinstance(value, datetime.date):
         return value.isoformat()
     if isinstance(value, decimal.Decimal | uuid.UUID):
         return str(value)
     if isinstance(value, _BYTES):
         return base64.b64encode(value).decode()
-    if getattr(getattr(value, "dtype", None), "kind", "") == "M":  # NumPy's times, whose item() may be a number
+    if _kind(value) == "M":  # NumPy's times, whose item() may be a number
         return str(value)
-    if hasattr(value, "item"):  # NumPy's scalars
+    # NumPy's scalars. The item() of a duration loses its unit.
+    if hasattr(value, "item") and getattr(value, "ndim", 0) == 0 and _kind(value) != "m":
         return value.item()
     raise TypeError(f"Tidewater has no type for a {type(value).__name__}")
 
@@ -52,7 +68,15 @@ def to_parameter(value: object) -> str:
 
 def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
     """The named levels of an index are columns, as after `groupby` or `set_index`. Others only label the rows."""
-    named = [name for name in frame.index.names if name is not None and name not in frame.columns]
+    named = []
+    for level, name in enumerate(frame.index.names):
+        if name is None:
+            continue
+        if name not in frame.columns:
+            named.append(name)
+        elif not frame.index.get_level_values(level).equals(frame[[name]].set_index(name).index):
+            message = f"The index and the column named {name} differ; rename one, or use reset_index(drop=True)"
+            raise TidewaterError("INVALID_ROW", message, outcome="not_written")
     return frame.reset_index(level=named) if named else frame
 
 
@@ -70,7 +94,7 @@ def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:
     folded = {name.lower() for name in names}
     for row in rows if names else []:
         for name, value in row.items():
-            if name.lower() in folded and value is not None and not isinstance(value, _BYTES):
+            if name.lower() in folded and not isinstance(value, _BYTES) and not _is_missing(value):
                 raise TidewaterError("INVALID_ROW", f"Column {name} has bytes and other values", outcome="not_written")
     return sorted(names)
 

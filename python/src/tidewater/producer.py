@@ -3,7 +3,7 @@
 import json
 import re
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
@@ -16,6 +16,8 @@ Level: TypeAlias = Literal["accepted", "replicated", "durable"]
 
 # A partition can compare a retry with this many of a producer's latest batches.
 _REMEMBERED_BATCHES = 32
+# As many as fit in a bookmark beside those batches' bounds.
+_REMEMBERED_CALLS = 8
 _MAX_BODY_BYTES = 64 << 20
 _NEVER_USED_SEQUENCE = 2**63 - 1
 
@@ -51,16 +53,27 @@ class _Split:
     writes: int
     #: The rows of the write at which its latest parts begin and end.
     bounds: tuple[int, ...]
+    #: The rows at which `write` was called again after a failure. Each call may have gone on, or begun other rows.
+    calls: tuple[int, ...] = ()
 
     @staticmethod
     def parse(bookmark: str) -> "_Split | None":
-        if not re.fullmatch(r"split(-\d+){4,}", bookmark):
+        if not re.fullmatch(r"split(-\d+){4,}(@\d+)*", bookmark):
             return None
-        sequence, writes, *bounds = map(int, bookmark.split("-")[1:])
-        return _Split(sequence, writes, tuple(bounds))
+        parts, *calls = bookmark.split("@")
+        sequence, writes, *bounds = map(int, parts.split("-")[1:])
+        return _Split(sequence, writes, tuple(bounds), tuple(map(int, calls)))
+
+    def called_again(self) -> "_Split":
+        return replace(self, calls=tuple(sorted({*self.calls, self.bounds[-1]}))[-_REMEMBERED_CALLS:])
+
+    def beginning_at(self, row: int) -> "_Split":
+        bounds = tuple(bound - row for bound in self.bounds if bound >= row)
+        return replace(self, bounds=bounds, calls=tuple(call - row for call in self.calls if call > row))
 
     def __str__(self) -> str:
-        return "-".join(map(str, ("split", self.sequence, self.writes, *self.bounds)))
+        parts = "-".join(map(str, ("split", self.sequence, self.writes, *self.bounds)))
+        return "@".join(map(str, (parts, *self.calls)))
 
 
 @dataclass
@@ -122,8 +135,11 @@ class Producer:
         whole = to_sequence(rows)
         skipped = 0
         if self._inherited:
-            self._unfinished = self._inherited if self._begins_with(whole, self._inherited) else None
+            beginnings = map(self._inherited.beginning_at, (0, *self._inherited.calls))
+            self._unfinished = next((split for split in beginnings if self._begins_with(whole, split)), None)
             skipped = self._unfinished.bounds[-1] if self._unfinished else 0
+        elif self._unfinished:
+            self._unfinished = self._unfinished.called_again()
         return self._finish(_Write(level, [whole[skipped:]], skipped))
 
     def settle(self) -> Ack | None:
@@ -222,7 +238,8 @@ class Producer:
         batch = self._encode(self.next_sequence + self._extra_batches, write.parts[-1])
         if len(write.parts) > 1:
             bounds = self._unfinished.bounds[-_REMEMBERED_BATCHES:] if self._unfinished else (0,)
-            batch.split = _Split(batch.sequence, self.next_sequence, (*bounds, bounds[-1] + batch.rows))
+            calls = self._unfinished.calls if self._unfinished else ()
+            batch.split = _Split(batch.sequence, self.next_sequence, (*bounds, bounds[-1] + batch.rows), calls)
         write.uncertain = batch
         try:
             ack = self._send_after_held(batch, write.level)

@@ -88,6 +88,7 @@ final class ArrowRows {
             VectorSchemaRoot root = reader.getVectorSchemaRoot();
             List<ColumnBuilder> columns = rows.columns(
                     root.getSchema().getFields().stream().map(Field::getName).toList());
+            refusePandasTypes(root.getSchema().getFields(), columns);
             while (reader.loadNextBatch()) {
                 rows.requireRoom(root.getRowCount());
                 ValueVectorUtility.validate(root);
@@ -105,6 +106,21 @@ final class ArrowRows {
                     }
                 }
                 rows.endRows(root.getRowCount());
+            }
+        }
+    }
+
+    /** What carries them means something else: a period is a count of months, say. */
+    private static void refusePandasTypes(List<Field> fields, List<ColumnBuilder> columns) {
+        for (int index = 0; index < fields.size(); index++) {
+            String extension = fields.get(index).getMetadata().get(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
+            if (extension != null && extension.startsWith("pandas.")) {
+                throw BatchCheck.invalidValue(
+                        0,
+                        columns.get(index).column(),
+                        "Arrow's %s is not a %s"
+                                .formatted(
+                                        extension, columns.get(index).column().type()));
             }
         }
     }
