@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +64,16 @@ public final class Row {
     }
 
     private int indexOf(String name) {
+        int alike = -1;
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).name().equalsIgnoreCase(name)) {
+            String other = columns.get(index).name();
+            if (other.equals(name)) {
                 return index;
             }
+            alike = alike < 0 && Identifiers.same(other, name) ? index : alike;
+        }
+        if (alike >= 0) {
+            return alike;
         }
         throw new IllegalArgumentException("The result has no column %s, only %s"
                 .formatted(name, columns.stream().map(ResultColumn::name).toList()));

@@ -59,6 +59,25 @@ class QueryTest {
     }
 
     @Test
+    void aNameGivesItsOwnColumn() {
+        List<String> names = List.of("Ω", "ω", "a", "A", "Wh");
+        ColumnBatch batch = new BatchBuilder(names.stream()
+                        .map(name -> new Column(names.indexOf(name), name, ColumnType.INTEGER, true))
+                        .toList())
+                .addRow(0, 1, 2, 3, 4)
+                .build();
+        Row row = new Row(
+                names.stream()
+                        .map(name -> ResultColumn.of(name, ColumnType.INTEGER))
+                        .toList(),
+                names.stream().map(name -> batch.column(names.indexOf(name))).toList(),
+                0);
+
+        assertThat(names).map(row::getLong).containsExactly(0L, 1L, 2L, 3L, 4L);
+        assertThat(row.get("wH")).isEqualTo(4);
+    }
+
+    @Test
     void aResultThatIsCutShortNeverLooksWhole() {
         cluster.queries = _ -> page(0, 1);
         cluster.pages = _ -> {
