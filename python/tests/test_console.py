@@ -29,6 +29,16 @@ RECORD_OVERHANGS = """
     };
 """
 
+REFUSE_A_STATEMENT = """
+    const send = window.fetch;
+    const hasRun = arguments[0];
+    window.fetch = async (path, request) => {
+      if (path !== "/v1/sql" || !request.body.includes("INSERT")) return send(path, request);
+      if (hasRun) await send(path, request);
+      return send(path, { ...request, body: '{"unknown": 1}' });
+    };
+"""
+
 SEND_STATEMENTS_TWICE = """
     const send = window.fetch;
     window.fetch = async (path, request) => {
@@ -219,6 +229,25 @@ def test_a_statement_that_the_browser_sends_twice_runs_once(browser, cluster, cl
     copy = urllib3.request("POST", f"{cluster.urls[1]}/v1/sql", body=sent["body"], headers=sent["headers"])
     assert copy.json()["error"]["outcome"] == "unknown"
     assert client.query(f"FROM {table}").arrow.num_rows == 1
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_refusal_of_the_second_copy_says_nothing_of_the_first(browser, client, table, has_run):
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    browser.execute_script(REFUSE_A_STATEMENT, has_run)
+
+    run(browser, f"INSERT INTO {table} VALUES (1)")
+
+    wait_for_text(browser, "query-error", "unknown")
+    assert text_of(browser, "query-status").startswith("Outcome unknown") == has_run
+    assert client.query(f"FROM {table}").arrow.num_rows == has_run
+
+
+def test_a_json_value_is_shown_however_it_is_spelled(browser):
+    run(browser, """SELECT ('[' || chr(10) || '{"error":"a\\",]"}, nan, -inf, {"b":1e3,} ,]')::JSON AS j""")
+
+    wait_for_text(browser, "query-status", "1 row")
+    assert "nan" in text_of(browser, "result")
 
 
 def test_a_new_token_never_shows_the_old_one_s_progress(browser, client, table):

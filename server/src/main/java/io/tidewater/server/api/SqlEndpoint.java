@@ -74,7 +74,10 @@ public final class SqlEndpoint {
         String ticket = exchange.header(Tickets.HEADER);
         return ticket == null
                 ? run(request, beganNanos, format, exchange)
-                : tickets.redeem(ticket, deadline).thenCompose(_ -> run(request, beganNanos, format, exchange));
+                : tickets.redeem(ticket, deadline).thenCompose(_ -> {
+                    exchange.setHeader(Tickets.HEADER, Tickets.REDEEMED);
+                    return run(request, beganNanos, format, exchange);
+                });
     }
 
     private CompletableFuture<HttpRoutes.Reply> run(

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Tickets {
     static final String HEADER = "tidewater-ticket";
 
+    /** The header's value in the answer to the one copy that ran. Any other copy's refusal says nothing of that one. */
+    static final String REDEEMED = "redeemed";
+
     private static final int MAX_UNUSED = 4_096;
     private static final char BEFORE_NODE = '@';
 

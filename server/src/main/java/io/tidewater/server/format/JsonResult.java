@@ -94,7 +94,7 @@ public final class JsonResult {
         if (vector.isNull(row)) {
             json.writeNull();
         } else if (isJson) {
-            json.writeRawValue(vector.textAt(row));
+            json.writeRawValue(StrictJson.of(vector.textAt(row)));
         } else {
             switch (vector.type().kind()) {
                 case BOOLEAN -> json.writeBoolean(vector.booleanAt(row));

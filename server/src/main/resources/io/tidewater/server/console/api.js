@@ -61,15 +61,26 @@ export async function post(path, body, signal, headers) {
   }
   const answer = JSON.parse(text.slice(text.lastIndexOf('\n{"error":') + 1), keepDigits);
   if (answer.error) {
-    throw Object.assign(new Error(answer.error.message), answer.error);
+    const beforeTicket = !response.headers.has("Tidewater-Ticket");
+    throw Object.assign(new Error(answer.error.message), answer.error, { beforeTicket });
   }
   return answer;
 }
 
 /** As `post`, with a ticket that works once. When a connection breaks, the browser sends a request again by itself. */
-export async function postOnce(path, body, signal) {
+export async function postOnce(path, body, signal, changes) {
   const { ticket } = await post("/console/data/ticket", {}, signal);
-  return post(path, body, signal, { "Tidewater-Ticket": ticket });
+  const headers = { "Tidewater-Ticket": ticket };
+  return post(path, body, signal, headers).catch(async (error) => {
+    if (changes && error.beforeTicket) {
+      // It may be the second copy that was refused. If the ticket still works, no copy has run, and now none can.
+      await post(path, { sql: "SELECT 1", timeout_ms: POLL_MILLIS }, signal, headers).then(
+        () => Object.assign(error, { outcome: "not_written" }),
+        () => Object.assign(error, { outcome: "unknown" }),
+      );
+    }
+    throw error;
+  });
 }
 
 /** As `post`, but it gives up on a node that hangs. */

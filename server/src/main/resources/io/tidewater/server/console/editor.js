@@ -97,7 +97,7 @@ export async function runQuery() {
   byId("query-status").textContent = "Running…";
   const start = performance.now();
   try {
-    await postOnce("/v1/sql", { sql, timeout_ms: 300_000 }, attempt.signal).then(
+    await postOnce("/v1/sql", { sql, timeout_ms: 300_000 }, attempt.signal, changes).then(
       (answer) => {
         applied = answer.token || !answer.columns.length ? sql.trim() : undefined;
         show(answer, performance.now() - start);
