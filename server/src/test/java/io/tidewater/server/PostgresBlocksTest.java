@@ -2,11 +2,16 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** What is read and written between BEGIN and COMMIT. */
 class PostgresBlocksTest extends PostgresFixture {
@@ -147,6 +152,84 @@ class PostgresBlocksTest extends PostgresFixture {
             assertThat(stateOf(() -> run(reset))).isEqualTo("0A000");
             run("ROLLBACK");
         }
+    }
+
+    @Test
+    void theModesOfABlockAreFixedByItsFirstQuery() throws SQLException {
+        run("CREATE TABLE fixed (n INTEGER)");
+        for (String sql : List.of(
+                "BEGIN READ ONLY; SELECT * FROM fixed; BEGIN READ WRITE",
+                "BEGIN READ ONLY; SELECT * FROM fixed; SET TRANSACTION READ WRITE",
+                "BEGIN READ ONLY; SAVEPOINT s; SET transaction_read_only = off",
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM fixed; SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+                "BEGIN; INSERT INTO fixed VALUES (1); SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")) {
+            assertThat(stateOf(() -> run(sql))).as(sql).isEqualTo("25001");
+            run("ROLLBACK");
+        }
+        run(
+                "BEGIN READ ONLY; SET TRANSACTION READ WRITE; INSERT INTO fixed VALUES (1); SET TRANSACTION READ ONLY; COMMIT");
+        assertThat(run("SELECT n FROM fixed")).containsExactly("1");
+    }
+
+    @Test
+    void aCursorEndsWithItsSavepoint() throws SQLException {
+        run("BEGIN; DECLARE kept CURSOR FOR SELECT 1; SAVEPOINT s");
+        run("DECLARE gone CURSOR WITH HOLD FOR SELECT 2; ROLLBACK TO s");
+
+        assertThat(run("FETCH kept")).containsExactly("1");
+        assertThat(stateOf(() -> run("FETCH gone"))).isEqualTo("34000");
+    }
+
+    @Test
+    void aBlockTakesCopiesUpToItsLimitInTheLeastMemory() throws SQLException, IOException {
+        run("CREATE TABLE large (a BIGINT, b BIGINT, c DOUBLE); CREATE TABLE notes (note TEXT)");
+        String rows = "1\t2\t3\n".repeat(1_350_000);
+        connection.setAutoCommit(false);
+        run("INSERT INTO large (a) VALUES (1)");
+        var savepoint = connection.setSavepoint();
+        for (int round = 0; round < 2; round++) {
+            assertThat(copy("large", rows)).isEqualTo(1_350_000);
+            connection.rollback(savepoint);
+        }
+        connection.rollback();
+        for (int mebibytes : new int[] {14, 17}) {
+            assertThat(copy("notes", "x".repeat(mebibytes << 20) + "\n")).isOne();
+        }
+    }
+
+    @Test
+    void omittedColumnsDoNotCountTowardAWrite() throws SQLException, IOException {
+        run(IntStream.range(0, 200)
+                .mapToObj("c%d BIGINT"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
+        copy("wide (c9, C7)", "1\t2\n".repeat(30_000));
+        connection.setAutoCommit(false);
+        copy("wide (c7)", "3\n".repeat(30_000));
+        run("INSERT INTO wide (c8) VALUES (4)");
+        copy("wide (c9)", "\\N\n");
+        connection.commit();
+
+        assertThat(run("SELECT c7, c8, c9, count(*) FROM wide GROUP BY ALL ORDER BY ALL"))
+                .containsExactly("2|null|1|30000", "3|null|null|30000", "null|4|null|1", "null|null|null|1");
+    }
+
+    private long copy(String target, String rows) throws SQLException, IOException {
+        return connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY %s FROM STDIN".formatted(target), new StringReader(rows));
+    }
+
+    @Test
+    void whatARequestHasCommittedIsOwnedUpTo() throws SQLException {
+        run("CREATE TABLE owned (n INTEGER)");
+        assertThat(
+                        (Throwable)
+                                failure(
+                                        () -> run(
+                                                "BEGIN; INSERT INTO owned VALUES (1); INSERT INTO owned VALUES (2); COMMIT; INSERT INTO owned VALUES ('x')")))
+                .hasMessageContaining("2 earlier statement(s) of this request took effect");
+        run("BEGIN; INSERT INTO owned VALUES (3); COMMIT; BEGIN; ROLLBACK");
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
@@ -59,12 +60,18 @@ public final class CopyDecoder {
         this.memory = memory;
         this.format = format;
         nullBytes = format.nullText().getBytes(UTF_8);
-        rows = new RowAssembler(schema, bytes -> {
+        List<Column> named = names.isEmpty()
+                ? schema.columns()
+                : new RowAssembler(schema)
+                        .columns(names).stream().map(ColumnBuilder::column).toList();
+        // The table's other columns would count toward the size of the write.
+        List<Column> filled =
+                schema.columns().stream().filter(Set.copyOf(named)::contains).toList();
+        rows = new RowAssembler(new Schema(schema.version(), filled, schema.lastFieldId()), bytes -> {
             columnBytes = bytes;
-            memory.accept(columnBytes + 3L * field.length);
+            tellMemory(field.length, characters.length);
         });
-        columns = rows.columns(
-                names.isEmpty() ? schema.columns().stream().map(Column::name).toList() : names);
+        columns = rows.columns(named.stream().map(Column::name).toList());
         inHeader = format.header() != CopyFormat.Header.NONE;
     }
 
@@ -91,6 +98,8 @@ public final class CopyDecoder {
         if (length > 0 || fieldIndex > 0) {
             add(ByteBuffer.wrap(new byte[] {'\n'}));
         }
+        field = new byte[0];
+        characters = new char[0];
         return rows.rowCount() == 0 ? Optional.empty() : Optional.of(rows.finish());
     }
 
@@ -130,9 +139,12 @@ public final class CopyDecoder {
         if (length >= ColumnBatch.MAX_WRITE_BYTES) {
             throw tooLarge();
         }
-        memory.accept(columnBytes + 6L * length);
+        tellMemory(3L * length, characters.length);
         field = Arrays.copyOf(field, 2 * length);
-        characters = new char[field.length];
+    }
+
+    private void tellMemory(long fieldBytes, long characterCount) {
+        memory.accept(columnBytes + fieldBytes + Character.BYTES * characterCount);
     }
 
     private void endLine() {
@@ -170,7 +182,8 @@ public final class CopyDecoder {
 
     private void addValue(ColumnBuilder column) {
         if (inHeader) {
-            if (!new String(characters, 0, decode())
+            int count = decode();
+            if (!new String(characters, 0, count)
                     .equalsIgnoreCase(column.column().name())) {
                 throw malformed(
                         "the header does not name the column " + column.column().name());
@@ -208,6 +221,10 @@ public final class CopyDecoder {
     private int decode() {
         if (marked) {
             length = format.csv() ? unquote() : unescape();
+        }
+        if (characters.length < length) {
+            tellMemory(field.length, length);
+            characters = new char[length];
         }
         for (int index = 0; index < length; index++) {
             if (field[index] < 0) {

@@ -29,19 +29,33 @@ final class Block {
 
     /**
      * @param lasting the settings that outlast the block, which lack any SET LOCAL
+     * @param changeCount how many statements had added the rows that were held then
+     * @param portalMark divides the cursors before it from those after
      * @param weightBytes the heap that it and all before it take
      */
-    record Savepoint(String name, Variables current, Variables lasting, int rowCount, long weightBytes) {}
+    record Savepoint(
+            String name,
+            Variables current,
+            Variables lasting,
+            int rowCount,
+            int changeCount,
+            long portalMark,
+            long weightBytes) {}
 
     final Variables before;
     final Meanings meanings = new Meanings();
     Variables lasting;
     boolean failed;
 
+    /** How many statements have added the rows that it holds. */
+    int changeCount;
+
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
 
     private boolean hasCut;
+    private boolean hasRead;
+    private boolean hasQueried;
     private @Nullable HeldRows held;
 
     Block(Variables before) {
@@ -100,14 +114,31 @@ final class Block {
     }
 
     void hold(TableDefinition table, ColumnBatch batch, Variables modes, Allowance memory) {
-        requireSerial(modes, hasCut);
+        hasQueried = true;
+        requireSerial(modes, hasRead);
         meanings.require(table.name(), table.id());
         held = held == null ? new HeldRows(table, memory.another()) : held;
         held.add(table, batch);
+        changeCount++;
     }
 
-    /** Refuses a read that would miss the block's own rows. */
+    /** As in PostgreSQL. Else a block could do under one mode what the other forbids. */
+    void requireChangeable(Variables modes, Variables changed) {
+        if (!hasQueried && savepoints.isEmpty()) {
+            return;
+        }
+        if (modes.isSerializable() != changed.isSerializable()) {
+            throw SqlState.ACTIVE_TRANSACTION.error("The isolation level must be set before any query or savepoint");
+        }
+        if (modes.isReadOnly() && !changed.isReadOnly()) {
+            throw SqlState.ACTIVE_TRANSACTION.error("READ WRITE must be set before any query or savepoint");
+        }
+    }
+
+    /** Is told of every read, and refuses one that would miss the block's own rows. */
     void requireReadable(List<TableDefinition> tables, Variables modes) {
+        hasQueried = true;
+        hasRead |= !tables.isEmpty();
         if (held == null) {
             return;
         }
@@ -136,14 +167,20 @@ final class Block {
         }
     }
 
-    void save(String name, Variables current) {
+    void save(String name, Variables current, long portalMark) {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("A block can have %d savepoints".formatted(MAX_SAVEPOINTS));
         }
-        Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0) : savepoints.getLast();
+        Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0, 0, 0) : savepoints.getLast();
         long bytes = 2L * name.length() + current.weightBeyond(last.current) + lasting.weightBeyond(last.lasting);
-        savepoints.add(
-                new Savepoint(name, current, lasting, held == null ? 0 : held.count(), last.weightBytes + bytes));
+        savepoints.add(new Savepoint(
+                name,
+                current,
+                lasting,
+                held == null ? 0 : held.count(),
+                changeCount,
+                portalMark,
+                last.weightBytes + bytes));
     }
 
     /** The heap that its savepoints and settings take. */

@@ -39,11 +39,13 @@ final class Copies {
         CopyFormat format = CopyFormat.of(copy.options());
         TableDefinition table = session.backend().tableToWrite(copy.table());
         try (Allowance held = memory.another()) {
-            CopyDecoder rows = new CopyDecoder(table.schema(), copy.columns(), format, held::resize);
-            begin('G', rows.columnCount());
-            out.flush();
-            Optional<ColumnBatch> batch = collect(rows, deadline);
-            batch.ifPresent(whole -> session.backend().write(table, whole));
+            Optional<ColumnBatch> batch =
+                    collect(new CopyDecoder(table.schema(), copy.columns(), format, held::resize), deadline);
+            batch.ifPresent(whole -> {
+                // The decoder is gone, and a block needs its room.
+                held.resize(whole.sizeBytes());
+                session.backend().write(table, whole);
+            });
             return batch.map(ColumnBatch::rowCount).orElse(0);
         }
     }
@@ -68,6 +70,8 @@ final class Copies {
     }
 
     private Optional<ColumnBatch> collect(CopyDecoder rows, Deadline deadline) throws IOException {
+        begin('G', rows.columnCount());
+        out.flush();
         try {
             while (true) {
                 Message message = in.nextOfCopy(silentMillis -> requireWanted(deadline, silentMillis));

@@ -4,7 +4,6 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
-import io.tidewater.core.schema.Column;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
@@ -12,8 +11,13 @@ import io.tidewater.spi.table.TableDefinition;
 /** The rows that a block has written. They become one batch at COMMIT, which is why they must all be of one table. */
 final class HeldRows implements AutoCloseable {
     private final TableDefinition table;
-    private final BatchBuilder rows;
     private final Allowance memory;
+
+    /** A column stays empty until a batch has it, so that omitted ones take no room. The first is what rows of nulls are written as. */
+    private BatchBuilder rows;
+
+    /** The most that {@link #rows} has held, which it still has room for. */
+    private long peakBytes;
 
     HeldRows(TableDefinition table, Allowance memory) {
         this.table = table;
@@ -41,25 +45,41 @@ final class HeldRows implements AutoCloseable {
                     "%s was altered after this block's first write; start a new block".formatted(table.name()));
         }
         BatchCheck.verify(batch, table.schemas());
+        append(batch);
+    }
+
+    private void append(ColumnBatch batch) {
+        int count = count();
         long paddedBytes = rows.sizeBytes();
-        for (Column column : table.schema().columns()) {
-            int width = column.type().widthBytes() == 0
-                    ? Integer.BYTES
-                    : column.type().widthBytes();
-            paddedBytes += batch.indexOf(column.fieldId()) < 0 ? (long) width * batch.rowCount() : 0;
-        }
-        requireRoom(paddedBytes);
-        memory.resizeForColumns(Math.min(paddedBytes + batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
+            int width = column.column().type().widthBytes();
+            paddedBytes += (long) (width == 0 ? Integer.BYTES : width) * nullsFor(column, batch, count);
+        }
+        requireRoom(paddedBytes);
+        long bytes = Math.max(peakBytes, Math.min(paddedBytes + batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
+        memory.resizeForColumns(bytes);
+        peakBytes = bytes;
+        for (int index = 0; index < rows.columnCount(); index++) {
+            ColumnBuilder column = rows.column(index);
+            int nulls = nullsFor(column, batch, count);
+            if (nulls > 0) {
+                column.addNulls(nulls);
+            }
             int source = batch.indexOf(column.column().fieldId());
-            if (source < 0) {
-                column.addNulls(batch.rowCount());
-            } else {
+            if (source >= 0) {
                 column.addRows(batch.column(source), 0, batch.rowCount());
             }
         }
         requireRoom(rows.sizeBytes());
+    }
+
+    /** Those before a column's first values, or in place of a batch's. */
+    private int nullsFor(ColumnBuilder column, ColumnBatch batch, int heldRows) {
+        if (batch.indexOf(column.column().fieldId()) >= 0) {
+            return heldRows - column.rowCount();
+        }
+        return column.rowCount() == 0 && !column.equals(rows.column(0)) ? 0 : batch.rowCount();
     }
 
     private static void requireRoom(long sizeBytes) {
@@ -71,6 +91,12 @@ final class HeldRows implements AutoCloseable {
 
     void keepFirst(int count) {
         rows.truncate(count);
+        if (2 * rows.sizeBytes() < peakBytes) {
+            ColumnBatch kept = build();
+            rows = new BatchBuilder(table.schema().columns());
+            peakBytes = 0;
+            append(kept);
+        }
     }
 
     ColumnBatch build() {

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** A connection's prepared statements, or its portals. The unnamed one is replaced freely, and no other. */
 public final class Named<T> {
-    private record Entry<T>(T value, Allowance memory) {}
+    private record Entry<T>(T value, Allowance memory, long serial) {}
 
     /** Text takes up to two bytes a character, and what is parsed from it a little more. */
     private static final int EXPANSION = 3;
@@ -21,6 +21,7 @@ public final class Named<T> {
     private final SqlState unknown;
     private final SqlState duplicate;
     private final Consumer<T> release;
+    private long nextSerial;
 
     Named(String kind, int limit, SqlState unknown, SqlState duplicate, Consumer<T> release) {
         this.kind = kind;
@@ -40,7 +41,7 @@ public final class Named<T> {
             throw SqlState.LIMIT_EXCEEDED.error("A connection can have %d %ss; close some".formatted(limit, kind));
         }
         memory.resize(name.isEmpty() && messageBytes < Short.MAX_VALUE ? 0 : (long) EXPANSION * messageBytes);
-        entries.put(name, new Entry<>(value, memory));
+        entries.put(name, new Entry<>(value, memory, nextSerial++));
     }
 
     public T get(String name) {
@@ -65,6 +66,19 @@ public final class Named<T> {
                 remove(name);
             }
         }
+    }
+
+    /** Divides the entries so far from those to come. */
+    long mark() {
+        return nextSerial;
+    }
+
+    void removeSince(long mark) {
+        Map.copyOf(entries).forEach((name, entry) -> {
+            if (entry.serial() >= mark) {
+                remove(name);
+            }
+        });
     }
 
     List<String> names() {

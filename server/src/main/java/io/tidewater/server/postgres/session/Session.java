@@ -44,8 +44,11 @@ public final class Session implements AutoCloseable {
     private @Nullable Variables lastReported;
     private @Nullable Block block;
 
-    /** Writes since the last Sync or COMMIT. PostgreSQL would undo these after an error, and Tidewater cannot. */
+    /** The statements that have taken effect since the last Sync. */
     private int changesInRequest;
+
+    /** Whether some came after the last COMMIT. PostgreSQL could undo those, and Tidewater cannot. */
+    private boolean changedSinceCommit;
 
     /** Completing it stops what the connection is doing now. */
     private volatile CompletableFuture<Void> work = new CompletableFuture<>();
@@ -88,6 +91,7 @@ public final class Session implements AutoCloseable {
     /** Ends a simple query or a run of extended ones, and returns the status for ReadyForQuery. */
     public char endRequest() {
         changesInRequest = 0;
+        changedSinceCommit = false;
         work = new CompletableFuture<>();
         if (block != null) {
             return block.failed ? 'E' : 'T';
@@ -189,6 +193,9 @@ public final class Session implements AutoCloseable {
         if (block != null && value == null && variables.isReadOnly() && !changed.isReadOnly()) {
             throw SqlState.NOT_SUPPORTED.error(name + " cannot be reset in a read-only transaction");
         }
+        if (block != null) {
+            block.requireChangeable(variables, changed);
+        }
         countState(weightWith(changed));
         if (block != null && !local) {
             block.lasting = change.apply(block.lasting);
@@ -198,6 +205,7 @@ public final class Session implements AutoCloseable {
 
     void noteChange() {
         changesInRequest++;
+        changedSinceCommit = true;
     }
 
     void requireWritable(String command) {
@@ -243,10 +251,10 @@ public final class Session implements AutoCloseable {
         if (block != null) {
             leave(block, committed);
         }
-        if (!committed && changesInRequest > 0) {
+        if (!committed && changedSinceCommit) {
             throw SqlState.INVALID_TRANSACTION_END.error("Writes cannot be rolled back");
         }
-        changesInRequest = 0;
+        changedSinceCommit = false;
         return committed;
     }
 
@@ -259,7 +267,7 @@ public final class Session implements AutoCloseable {
 
     void save(String name) {
         Block open = requireBlock("SAVEPOINT");
-        open.save(name, variables);
+        open.save(name, variables, portals.mark());
         try {
             countState(weightWith(variables));
         } catch (PostgresException e) {
@@ -275,7 +283,9 @@ public final class Session implements AutoCloseable {
         open.lasting = savepoint.lasting();
         open.failed = false;
         open.keepFirstRows(savepoint.rowCount());
-        open.save(name, variables);
+        open.changeCount = savepoint.changeCount();
+        portals.removeSince(savepoint.portalMark());
+        open.save(name, variables, portals.mark());
     }
 
     /** The block ends even if its rows cannot be written, and is then rolled back. */
@@ -283,7 +293,11 @@ public final class Session implements AutoCloseable {
         boolean committed = false;
         block = null;
         try {
-            ending.held().filter(_ -> commit).ifPresent(rows -> backend.write(rows.table(), rows.build()));
+            ending.held().filter(_ -> commit).ifPresent(rows -> {
+                int earlier = changesInRequest;
+                backend.write(rows.table(), rows.build());
+                changesInRequest = earlier + ending.changeCount;
+            });
             committed = commit;
         } finally {
             ending.keepFirstRows(0);
