@@ -172,6 +172,21 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
+    void aReadAtANamedCutObeysItsBlock() throws SQLException {
+        run("CREATE TABLE pinned (n INTEGER); CREATE TABLE sink (n INTEGER)");
+        run("SELECT * FROM pinned");
+        run("SET tidewater.at = '%s'".formatted(run("SHOW tidewater.cut").getFirst()));
+        for (String sql : List.of(
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM pinned; INSERT INTO sink VALUES (1)",
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO sink VALUES (1); SELECT * FROM pinned",
+                "BEGIN; INSERT INTO pinned VALUES (1); SELECT * FROM pinned")) {
+            assertThat(stateOf(() -> run(sql))).as(sql).isEqualTo("0A000");
+            run("ROLLBACK");
+        }
+        run("BEGIN; SELECT * FROM pinned; INSERT INTO sink VALUES (1); COMMIT");
+    }
+
+    @Test
     void aCursorEndsWithItsSavepoint() throws SQLException {
         run("BEGIN; DECLARE kept CURSOR FOR SELECT 1; SAVEPOINT s");
         run("DECLARE gone CURSOR WITH HOLD FOR SELECT 2; ROLLBACK TO s");

@@ -204,6 +204,8 @@ final class Backend {
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
             at = List.of(cutFor(block, namesIn(text), deadline));
+        } else if (block != null) {
+            block.requireReadable(tablesWith(namesIn(text)), session.variables());
         } else if (at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }

@@ -138,12 +138,14 @@ final class Block {
     /** Is told of every read, and refuses one that would miss the block's own rows. */
     void requireReadable(List<TableDefinition> tables, Variables modes) {
         hasQueried = true;
-        hasRead |= !tables.isEmpty();
-        if (held == null) {
-            return;
+        if (held != null) {
+            requireApart(held.table(), tables, modes);
         }
+        hasRead |= !tables.isEmpty();
+    }
+
+    private static void requireApart(TableDefinition written, List<TableDefinition> tables, Variables modes) {
         requireSerial(modes, !tables.isEmpty());
-        TableDefinition written = held.table();
         if (tables.stream().anyMatch(table -> table.id() == written.id())) {
             throw SqlState.NOT_SUPPORTED.error(
                     "A block cannot read %s after writing to it, since its rows are written at COMMIT; commit first, or turn autocommit on"
