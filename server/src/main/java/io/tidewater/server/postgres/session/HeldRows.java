@@ -54,7 +54,7 @@ final class HeldRows implements AutoCloseable {
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
             int width = column.column().type().widthBytes();
-            paddedBytes += (long) (width == 0 ? Integer.BYTES : width) * nullsFor(column, batch, count);
+            paddedBytes += (long) (width == 0 ? Integer.BYTES : width) * nullsFor(index, batch, count);
         }
         requireRoom(paddedBytes);
         long bytes = Math.max(peakBytes, Math.min(paddedBytes + batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
@@ -62,7 +62,7 @@ final class HeldRows implements AutoCloseable {
         peakBytes = bytes;
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
-            int nulls = nullsFor(column, batch, count);
+            int nulls = nullsFor(index, batch, count);
             if (nulls > 0) {
                 column.addNulls(nulls);
             }
@@ -75,11 +75,12 @@ final class HeldRows implements AutoCloseable {
     }
 
     /** Those before a column's first values, or in place of a batch's. */
-    private int nullsFor(ColumnBuilder column, ColumnBatch batch, int heldRows) {
+    private int nullsFor(int index, ColumnBatch batch, int heldRows) {
+        ColumnBuilder column = rows.column(index);
         if (batch.indexOf(column.column().fieldId()) >= 0) {
             return heldRows - column.rowCount();
         }
-        return column.rowCount() == 0 && !column.equals(rows.column(0)) ? 0 : batch.rowCount();
+        return column.rowCount() == 0 && index > 0 ? 0 : batch.rowCount();
     }
 
     private static void requireRoom(long sizeBytes) {
