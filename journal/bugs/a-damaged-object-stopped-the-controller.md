@@ -7,6 +7,7 @@
 **Cause.** The controller went on past a missing file, but repeated the step for a damaged one. A purge parsed the pointer that it was about to replace.
 
 **Fix.** Damage is treated like a missing file, and a purge writes its tombstone over whatever is there.
+Damaged loans failed every backup and every outside reader of the table for good, so the next loan replaces them with one of all versions.
 
 **Cost.** None.
 

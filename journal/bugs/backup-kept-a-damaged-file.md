@@ -6,10 +6,11 @@
 
 **Cause.** A backup's checksums were of whatever it had fetched, and a file that matched its checksum was never fetched again.
 
-**Fix.** Data files, manifests and state files must have the sizes that the table's version has for them, both when fetched and when kept. Otherwise the backup fails, and the earlier one stays.
+**Fix.** Each file is checked against the size and checksums that its writer gave it, both when fetched and when kept. Those of a data file cover
+every byte. A kept file that fails is fetched again. A fetched one fails the backup, and the earlier one stays. The first fix compared only sizes,
+which let a flipped bit through.
 
-**What is left.** The catalog has no checksum of a whole data file, so one whose bytes are wrong at the right size is still taken.
+**Cost.** `backup` reads each file in its folder once more. One table's damaged file fails the whole backup, as a missing one does.
 
-**Cost.** None.
-
-**Test.** `BackupsTest.aFileThatIsCutShortFailsTheBackupAndIsFetchedAgainOnceItIsWhole`.
+**Test.** `BackupsTest.aFileThatIsCutShortFailsTheBackupAndIsFetchedAgainOnceItIsWhole`, `aFileWithAFlippedBitFailsTheBackup`,
+`aDamagedFileThatAnEarlierReleaseCopiedIsFetchedAgain` and `everyByteOfADataFileIsChecked`.

@@ -4,7 +4,9 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -16,7 +18,9 @@ import io.tidewater.spi.node.Settings;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,5 +49,18 @@ class DamagedTableTest {
                             .dropped())
                     .isTrue();
         }
+    }
+
+    @Test
+    void damagedLoansAreReplacedByALoanOfEveryVersion() {
+        FaultyStore store = new FaultyStore();
+        store.put(Keys.loans(Tables.ID), new byte[20], deadline());
+        Lender lender = new Lender(store, 3_600_000);
+
+        lender.lend(Tables.ID, 7, deadline());
+
+        assertThat(lender.loans(Tables.ID, deadline()).all())
+                .map(loan -> List.of(loan.first(), loan.last()))
+                .containsExactly(List.of(0L, 7L));
     }
 }

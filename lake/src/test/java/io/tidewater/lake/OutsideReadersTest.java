@@ -77,7 +77,7 @@ class OutsideReadersTest {
             IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
             TableImages images = new TableImages(cluster.store, settings);
             TableImages.Image image = images.borrow(Tables.ID);
-            images.partsOf(image)
+            images.partsOf(image, _ -> {})
                     .map(TableImages.Part::key)
                     .forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
             new TableImages(elsewhere, settings).install(image);

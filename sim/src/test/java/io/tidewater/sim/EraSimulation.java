@@ -100,7 +100,7 @@ public final class EraSimulation {
 
     private void backUp(long durableRows) {
         TableImages.Image image = images().borrow(Site.TABLE.id());
-        Map<String, byte[]> objects = images().partsOf(image)
+        Map<String, byte[]> objects = images().partsOf(image, _ -> {})
                 .map(TableImages.Part::key)
                 .collect(Collectors.toMap(
                         key -> key, key -> store.get(key, soon()).orElseThrow().bytes()));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Keys;
@@ -126,9 +127,14 @@ record BackupFolder(Path root) {
         return root.resolve(key);
     }
 
-    boolean hasSize(TableImages.Part part) {
-        return part.sizeBytes() == null
-                || part.sizeBytes() == fileOf(part.key()).toFile().length();
+    /** What is wrong with the copy of an object, by the size and checksums that its writer gave it. */
+    Optional<String> damageIn(TableImages.Part part) {
+        try {
+            part.check().requireIntact(fileOf(part.key()));
+            return Optional.empty();
+        } catch (IOException | TidewaterException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
     }
 
     boolean holds(String key, long checksum) {

@@ -2,6 +2,7 @@ package io.tidewater.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.columns.parquet.Footer;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
@@ -9,13 +10,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
+import io.tidewater.lake.format.Damage;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -93,10 +94,10 @@ public final class Backups implements AutoCloseable {
                 .gather(Gatherers.mapConcurrent(
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
-        ClusterRecord record = index.cluster().withTables(agreedTables(folder, index));
+        requireAgreement(folder, index);
         index.tables().forEach(images::install);
         store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
-        records.plant(record, Instant.parse(index.takenAt()));
+        records.plant(index.cluster(), Instant.parse(index.takenAt()));
         return summarize(index, index.checksums().size());
     }
 
@@ -133,52 +134,17 @@ public final class Backups implements AutoCloseable {
         }
     }
 
-    /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too.
-     * Such a release also leaves out the fields that it does not know, if it backs up a later one's store. */
-    private List<TableDefinition> agreedTables(BackupFolder folder, BackupFolder.Index index) {
+    /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too. */
+    private void requireAgreement(BackupFolder folder, BackupFolder.Index index) {
         Map<Long, TableDefinition> stored = index.tables().stream()
                 .map(images::definitionIn)
                 .collect(Collectors.toMap(TableDefinition::id, table -> table));
-        return index.cluster().tables().stream()
-                .map(listed -> {
-                    TableDefinition other = stored.get(listed.id());
-                    TableDefinition table =
-                            other != null && index.format() < BackupFolder.FORMAT ? completed(listed, other) : listed;
-                    if (other == null || (other.revision() >= table.revision() && !other.equals(table))) {
-                        throw folder.damagedIndex("it does not agree with the files of table " + table.name());
-                    }
-                    return table;
-                })
-                .toList();
-    }
-
-    private static TableDefinition completed(TableDefinition listed, TableDefinition stored) {
-        TableDefinition.Dropped dropped = stored.dropped();
-        TableDefinition asKnownEarlier = new TableDefinition(
-                stored.id(),
-                stored.name(),
-                stored.revision(),
-                stored.partitionCount(),
-                stored.schemas(),
-                stored.timeFieldId(),
-                stored.keyFieldId(),
-                stored.retentionMillis(),
-                stored.views().stream()
-                        .map(view -> new ViewDefinition(view.id(), view.name(), view.sql(), view.schemaVersion()))
-                        .toList(),
-                stored.indexes(),
-                stored.plainViews(),
-                0,
-                false,
-                dropped == null
-                        ? null
-                        : new TableDefinition.Dropped(dropped.by(), dropped.atMillis(), dropped.untilMillis(), false));
-        if (asKnownEarlier.equals(listed)) {
-            return stored;
+        for (TableDefinition table : index.cluster().tables()) {
+            TableDefinition other = stored.get(table.id());
+            if (other == null || (other.revision() >= table.revision() && !other.equals(table))) {
+                throw folder.damagedIndex("it does not agree with the files of table " + table.name());
+            }
         }
-        return listed.floorCount() < stored.floorCount() && listed.revision() > stored.revision()
-                ? listed.withFloors(stored.floorCount(), stored.floorIsDue())
-                : listed;
     }
 
     private Summary copy(BackupFolder folder, Map<String, Long> held) throws IOException {
@@ -188,19 +154,15 @@ public final class Backups implements AutoCloseable {
         Set<String> copied = ConcurrentHashMap.newKeySet();
         Map<String, Long> checksums = new TreeMap<>();
         for (TableImages.Image table : tables) {
-            images.partsOf(table)
+            images.partsOf(table, Footer::verifyWhole)
                     .gather(Gatherers.mapConcurrent(PARALLEL_FILES, part -> {
                         String key = part.key();
                         Long known = held.get(key);
-                        if (known == null || !folder.hasSize(part) || !folder.holds(key, known)) {
-                            held.put(key, folder.fetch(key, store));
+                        if (known == null
+                                || !folder.holds(key, known)
+                                || folder.damageIn(part).isPresent()) {
+                            held.put(key, fetchIntact(folder, part));
                             copied.add(key);
-                        }
-                        if (!folder.hasSize(part)) {
-                            throw new TidewaterException(
-                                    ErrorCode.INTERNAL,
-                                    "The file %s is damaged: it should have %,d bytes. The earlier backup stays as it is"
-                                            .formatted(store.locationOf(key), part.sizeBytes()));
                         }
                         return key;
                     }))
@@ -210,6 +172,17 @@ public final class Backups implements AutoCloseable {
                 new BackupFolder.Index(BackupFolder.FORMAT, takenAt, selection.record(), tables, checksums);
         folder.commit(index);
         return summarize(index, copied.size());
+    }
+
+    /** Returns the checksum. A backup with a damaged file must not replace one without. */
+    private long fetchIntact(BackupFolder folder, TableImages.Part part) {
+        long checksum = folder.fetch(part.key(), store);
+        folder.damageIn(part).ifPresent(sign -> {
+            throw Damage.of(
+                    "The file %s is damaged (%s), so no backup was made. Put it back, or drop its table with PURGE"
+                            .formatted(store.locationOf(part.key()), sign));
+        });
+        return checksum;
     }
 
     private ClusterRecord record() {

@@ -4,19 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.control.store.RecordStore;
+import io.tidewater.columns.parquet.Footer;
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.wire.Records;
-import io.tidewater.lake.catalog.TableStore;
-import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Keys;
-import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -31,11 +24,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores with no cluster, starting from a backup of release 0.3.0. */
 class BackupsTest {
-    private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
-
     @TempDir
     Path directory;
 
@@ -103,11 +96,7 @@ class BackupsTest {
     @Test
     void aFileThatIsCutShortFailsTheBackupAndIsFetchedAgainOnceItIsWhole() throws IOException {
         restore("first");
-        String key = new BackupFolder(folder)
-                .index().orElseThrow().checksums().keySet().stream()
-                        .filter(name -> name.endsWith(".parquet"))
-                        .findFirst()
-                        .orElseThrow();
+        String key = keyEndingIn(".parquet");
         byte[] whole = Files.readAllBytes(folder.resolve(key));
         folder = directory.resolve("next");
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
@@ -121,45 +110,53 @@ class BackupsTest {
         assertThat(folder.resolve(key)).hasBinaryContent(whole);
     }
 
-    @Test
-    void anEarlierReleasesBackupOfALaterStoreGetsItsFloorsFromTheTables() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", ".delta"})
+    void aFileWithAFlippedBitFailsTheBackup(String suffix) throws IOException {
         restore("first");
-        TableDefinition table = new BackupFolder(folder)
-                .index()
-                .orElseThrow()
-                .cluster()
-                .tables()
-                .getFirst();
+        String key = keyEndingIn(suffix);
+        byte[] damaged = Files.readAllBytes(folder.resolve(key));
+        damaged[10] ^= 1;
+        folder = directory.resolve("next");
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
-            TableStore tables = new TableStore(client.store());
-            CommitId commit = tables.requireHead(table.id(), Deadline.afterMillis(60_000))
-                    .pointer()
-                    .commit();
-            ObjectNode root = JSON.valueToTree(tables.root(table.id(), commit, Deadline.afterMillis(60_000)));
-            root.withObject("table").put("floorCount", 3);
-            client.store()
-                    .put(
-                            Keys.root(table.id(), commit),
-                            JSON.treeToValue(root, Root.class).toBytes(),
-                            Deadline.afterMillis(60_000));
+            client.store().put(key, damaged, Deadline.afterMillis(60_000));
         }
-        take("first");
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining(key + " is damaged");
+        assertThat(new BackupFolder(folder).index()).isEmpty();
+    }
+
+    @Test
+    void aDamagedFileThatAnEarlierReleaseCopiedIsFetchedAgain() throws IOException {
+        restore("first");
+        String key = keyEndingIn(".parquet");
+        byte[] whole = Files.readAllBytes(folder.resolve(key));
+        byte[] damaged = whole.clone();
+        damaged[10] ^= 1;
+        Files.write(folder.resolve(key), damaged);
         Files.writeString(
                 index,
                 Files.readString(index)
-                        .replaceFirst("\"crc32c\":\"\\w+\",", "")
-                        .replaceFirst("\"format\":2", "\"format\":1"));
+                        .replace(
+                                Integer.toUnsignedString(Checksums.crc32c(whole)),
+                                Integer.toUnsignedString(Checksums.crc32c(damaged))));
 
-        restore("second");
+        take("first");
 
-        try (StoreClient client = new StoreClient(settings("second"), new Metrics())) {
-            assertThat(new RecordStore(client.store())
-                            .find()
-                            .orElseThrow()
-                            .tables()
-                            .getFirst()
-                            .floorCount())
-                    .isEqualTo(3);
+        assertThat(folder.resolve(key)).hasBinaryContent(whole);
+    }
+
+    @Test
+    void everyByteOfADataFileIsChecked() throws IOException {
+        Path file = folder.resolve(keyEndingIn(".parquet"));
+        byte[] whole = Files.readAllBytes(file);
+        Footer.verifyWhole(file);
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= (byte) (1 << at % 8);
+            Files.write(file, damaged);
+            assertThatThrownBy(() -> Footer.verifyWhole(file)).isInstanceOf(IOException.class);
         }
     }
 
@@ -197,6 +194,14 @@ class BackupsTest {
                 index, Files.readString(index, ISO_8859_1).replace("\"fieldId\":4", "\"fieldId\":5"), ISO_8859_1);
 
         assertThatThrownBy(() -> restore("first")).hasMessageContaining("backup.json is damaged");
+    }
+
+    private String keyEndingIn(String suffix) throws IOException {
+        return new BackupFolder(folder)
+                .index().orElseThrow().checksums().keySet().stream()
+                        .filter(name -> name.endsWith(suffix))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private Backups.Summary restore(String prefix) throws IOException {

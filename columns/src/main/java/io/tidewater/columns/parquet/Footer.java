@@ -8,6 +8,7 @@ import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -198,6 +199,14 @@ public final class Footer {
                 Chunk chunk = group.chunks.get(column);
                 readVerified(file, chunk.bytes(), chunk.checksum(), buffer);
             }
+        }
+    }
+
+    /** Checks every byte of a local file. */
+    public static void verifyWhole(Path path) throws IOException {
+        try (FileSource file = new FileSource(path)) {
+            Footer footer = read(file);
+            footer.verify(file, footer.columns.stream().map(Column::fieldId).toList());
         }
     }
 

@@ -45,7 +45,8 @@ public record ClusterRecord(
         long backedUpAtSecond,
         List<Long> displacedRuns,
         List<String> downNodes) {
-    public static final int FORMAT_VERSION = 1;
+    /** Releases before 0.4.0 wrote format 1. They refuse this one, since they would drop the fields that they do not know. */
+    public static final int FORMAT_VERSION = 2;
 
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = new ClusterRecord(
@@ -140,7 +141,7 @@ public record ClusterRecord(
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
     ClusterRecord planted(long newClusterId, Instant backedUpAt) {
         return new ClusterRecord(
-                formatVersion,
+                FORMAT_VERSION,
                 incarnation,
                 version,
                 epochCeiling,
@@ -267,6 +268,7 @@ public record ClusterRecord(
     /** Whether this record holds all that the other does, so that writing the other would add nothing. */
     public boolean covers(ClusterRecord other) {
         return equals(ownedBy(other.clusterId, other.voters))
+                && formatVersion >= other.formatVersion
                 && epochCeiling >= other.epochCeiling
                 && places.equals(other.places)
                 && (version >= other.version

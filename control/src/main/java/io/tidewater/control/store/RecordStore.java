@@ -99,8 +99,9 @@ public final class RecordStore {
     private ClusterRecord parse(byte[] bytes) {
         try {
             JsonNode tree = JSON.readTree(bytes);
-            if (tree.path("formatVersion").asInt() != ClusterRecord.FORMAT_VERSION) {
-                throw new IOException("it is not in format " + ClusterRecord.FORMAT_VERSION);
+            int format = tree.path("formatVersion").asInt();
+            if (format < 1 || format > ClusterRecord.FORMAT_VERSION) {
+                throw new IOException("it is not in a format from 1 to " + ClusterRecord.FORMAT_VERSION);
             }
             return JSON.treeToValue(tree, ClusterRecord.class);
         } catch (IOException e) {

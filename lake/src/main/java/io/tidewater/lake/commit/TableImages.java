@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestCodec;
@@ -13,17 +14,20 @@ import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Picks one committed version of a table for a backup, and makes it current in another store. It needs no node. Calls block. */
 public final class TableImages {
@@ -59,20 +63,42 @@ public final class TableImages {
         return new Image(tableId, pointer);
     }
 
-    /** @param sizeBytes that the version has for it, if any */
-    public record Part(String key, @Nullable Long sizeBytes) {}
+    /** Reads a local copy of an object, and fails unless it is as its writer made it. */
+    public interface Check {
+        void requireIntact(Path copy) throws IOException;
+    }
 
-    /** Every object that the version needs. Manifests are read as the stream gets to them. */
-    public Stream<Part> partsOf(Image image) {
+    public record Part(String key, Check check) {}
+
+    /**
+     * Every object that the version needs. Manifests are read as the stream gets to them.
+     *
+     * @param ofContent for data files, which the lake cannot read
+     */
+    public Stream<Part> partsOf(Image image, Check ofContent) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
-        Map<String, Long> sizes = new HashMap<>();
-        root.manifests().forEach(ref -> sizes.put(ref.key(), ref.sizeBytes()));
-        root.stateFiles().forEach(file -> sizes.put(file.key(), file.sizeBytes()));
+        Map<String, Check> checks = new HashMap<>();
+        for (ManifestRef ref : root.manifests()) {
+            checks.put(ref.key(), copy -> ManifestCodec.decode(root.table(), ref, Files.readAllBytes(copy)));
+        }
+        for (Root.StateFile file : root.stateFiles()) {
+            checks.put(file.key(), copy -> SideFile.STATE.unwrap(file.key(), Files.readAllBytes(copy)));
+        }
+        Stream.concat(root.landmarks().stream(), Stream.of(image.pointer().commit()))
+                .map(commit -> Keys.root(image.tableId(), commit))
+                .forEach(key -> checks.put(key, copy -> SideFile.ROOT.unwrap(key, Files.readAllBytes(copy))));
         return Stream.concat(
-                root.metadataKeys().stream().map(key -> new Part(key, sizes.get(key))),
+                // The rest is Iceberg's metadata, which install writes anew from the root.
+                root.metadataKeys().stream().map(key -> new Part(key, checks.getOrDefault(key, _ -> {}))),
                 root.manifests().stream()
                         .flatMap(ref -> entries(root, ref).stream())
-                        .map(entry -> new Part(entry.key(), entry.file().sizeBytes())));
+                        .map(entry -> new Part(entry.key(), copy -> {
+                            if (Files.size(copy) != entry.file().sizeBytes()) {
+                                throw Damage.of("It should have %,d bytes"
+                                        .formatted(entry.file().sizeBytes()));
+                            }
+                            ofContent.requireIntact(copy);
+                        })));
     }
 
     public TableDefinition definitionIn(Image image) {
