@@ -6,6 +6,7 @@ import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -37,12 +38,18 @@ final class TokensHonoured implements Rule {
                 }
                 if (read.call().failedWith(Call.POSITION_LOST)
                         && whole
-                        && read.at().era() == ledger.era()) {
+                        && (read.at().era() == ledger.era()
+                                || namesOnlyRows(read.at().positions()))) {
                     violations.add("A cut was called lost although its rows are there");
                 }
             }
             default -> {}
         }
+    }
+
+    /** The start of an epoch may stand for rows before it that a restore has lost. */
+    private static boolean namesOnlyRows(long[] cut) {
+        return Arrays.stream(cut).allMatch(position -> position == 0 || (int) position != 0);
     }
 
     private void check(Call call, Receipt receipt, boolean needsRows, Ledger ledger, Violations violations) {

@@ -65,6 +65,14 @@ class ReadRulesTest {
                         story -> story.waited(A, "durable", LOST).listed(A)),
                 catches(
                         "TokensHonoured",
+                        "POSITION_LOST for a cut whose rows have outlived a restore",
+                        story -> story.listed(A).restore().lostAt(A.position()).listed(A)),
+                allows(
+                        "the same for one that ends at the start of an epoch",
+                        story ->
+                                story.listed(A).restore().lostAt(position(2, 0)).listed(A)),
+                catches(
+                        "TokensHonoured",
                         "a read at a cut with lost rows",
                         story -> story.read(Source.TABLE, null, B.position(), ONLY_A)
                                 .listed(A)),

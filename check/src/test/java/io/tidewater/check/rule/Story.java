@@ -90,6 +90,12 @@ final class Story {
         return add(new Event.Read(call(null), source, after, cut, false, Set.of(), Map.of(0, digest)));
     }
 
+    Story lostAt(long position) {
+        Cut cut = new Cut(0, "cut", new long[] {position});
+        Call lost = call(error(410, Call.POSITION_LOST, ""));
+        return add(new Event.Read(lost, Source.TABLE, null, cut, false, Set.of(), Map.of()));
+    }
+
     Story readFromOutside(Digest digest) {
         Call call = new Call(Via.ICEBERG, "n1", call(null).startMicros(), null);
         return add(new Event.Read(call, Source.TABLE, null, null, false, Set.of(), Map.of(0, digest)));
