@@ -142,6 +142,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [fault-checker](fault-checker.md) | Checking the guarantees from outside, and what each run found |
 | [checker-beyond-appends](checker-beyond-appends.md) | Widening the checker to names, keys, retention and restores |
 | [checker-and-mirrors](checker-and-mirrors.md) | Checking the answers that mirrors give |
+| [checker-and-widening](checker-and-widening.md) | Checking widened values, second holders and survivors, and finding their bugs in 0.3.0 |
 | [benchmark-checking](benchmark-checking.md) | Checking every answer at 4M rows a second |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Finding flaky tests, and passing on two cores |
 

@@ -100,7 +100,7 @@ as is done for the durable mark. We left the rule as it is, so other runs can br
 The early violation was of `MakesProgress`: after a `kill-all`, n2 answered too slowly until the 90 s were over. We had just started 18 more nodes on half of its cores, at a load of 270.
 All five nodes logged starved carriers from that minute on, and n2's dump had no blocked thread. So we blame starvation, which is not proved.
 
-The last two are in [the manual](../docs/guarantees.md#results). They also had `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`:
+The last two also had `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`:
 
 ```sh
 bin/tidewater check --nodes 5 --seconds 1800 --rate 60 --finders 6 --set node.memory=1024MiB

@@ -44,3 +44,34 @@ heartbeat nor a log entry. Both travel on one lane, whose thread a node starts w
 A node that is refused by its store never needs that lane itself. If the leader first called just as the node was closing, the lane's thread began after the others had been stopped, and nobody stopped it. It kept the
 connection, and said for ever that the node had stopped, so the leader never dialled the node's next run. Only nodes that share a process can do that. It was found by reading, and 20 more repeats did not show it.
 A closed network now starts no lane.
+
+## What became of the tests that were made lenient
+
+Several tests had been eased for starved machines or for a change of design. Each was read for the mistake that it could now miss.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TripReadsTest` | 140 of 200 reads at once, and 6 of 8 reads by trips | Both figures are back |
+| `FanoutTest` | It allows 8 s of silence, so nothing held the real limits of 1 s and 400 ms | `SilenceTest` holds them. It runs the timer's tasks itself, so slowness only adds to a silence. It fails with either limit raised |
+| `OwnersTest` | Since a lost owner is replaced, it asked only that some old owner stay | Every owner that runs must stay, and the two be in different zones |
+| `LogPartTest` | It repeated a status call on any `UNAVAILABLE` | Only on the refusal for want of a quorum, which a lapsed lease gives |
+| The fence in `HttpApiTest` | It took `replicated` for `durable`, since one call waits only 2 s for the store | The fence must become `durable`, and every node then say exactly that |
+| The fence in `test_examples.py` | It took any word | One of the two levels. It runs the manual's single call, so it cannot wait |
+| `StoreCredentialsTest` | A repeat after a timeout could hide a wrongly signed first request | It judges the first request that arrives |
+| `SpreadPlanningTest` | It failed when a starved node took over 5 s and was rightly stood in for | Unchanged. It is exact whenever a plan takes less, and otherwise allows one more read for each stand-in that was counted. So its strictness still depends on speed |
+| `Waiting`, `ScanFixture`, `DerivedLifecycleTest` | Nothing that they assert. The longer times bound waits for a condition, and a fixture's own calls | Unchanged. Something that has become slow can hide in them |
+| `OutageReadsTest` | Nothing. Its premise had a race, and was replaced | Unchanged |
+| `WrongStoreTest` | The cause of its hangs came from reading | `NetworkTest` holds that cause. The hang itself was never reproduced, and has not come back |
+| `CheckTest` | It writes less on under eight cores, and repeats a lookup to get a mirror | Unchanged in that. It now also waits for widened values and second holders, and one rule is stricter |
+
+The changed Java tests, `FanoutTest`, `SpreadPlanningTest` and `WrongStoreTest` then each ran four times on 32 cores at load averages of about 160, `OutageReadsTest` twice
+and `CheckTest` three times. None failed.
+
+| Gap in the checker or the simulations | Now |
+|---|---|
+| No long run of the released code, and none without violations | [Two](checker-and-widening.md#runs-of-040), on five nodes. None on 18 |
+| Few `durable` writes, and few `ALTER`s | One in six of a witness's rows is durable, and must outlive each restore. A widener alters its own table throughout |
+| It misses "a new leader does not wait for old leases" | Still so. The log's simulation catches it, at seed 25 |
+| No hung disk; a write of unknown outcome is excused in any column; a table is given up after a failed statement; calls at an era's end are not compared | Still so |
+| The planted vouching bug that was never found changed no outcome, and the bound on a trimmed log is what the trimmer allows | Unchanged, as is what the simulations leave out |
+| Python, PostgreSQL blocks, `load` and upgrades are not driven under faults, and the benchmark reads a fixed sample of keys | Still so |
