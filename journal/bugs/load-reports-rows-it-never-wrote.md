@@ -26,4 +26,4 @@ A second run converts up to 32 batches of each file once more. One with `--skip`
 
 ## Test
 
-`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`.
+`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`. `expectedFailureOfADifferenceBeforeTheRememberedBatches` shows what is left.

@@ -128,6 +128,19 @@ class WholeFilesTest {
         assertThat(rowsOf("SELECT count(*) FROM reread")).isEqualTo("[[17]]");
     }
 
+    /** A known issue: the second load should stop, since the table lacks the row of nulls. */
+    @Test
+    void expectedFailureOfADifferenceBeforeTheRememberedBatches() throws IOException {
+        cluster.sql("CREATE TABLE forgotten (a INTEGER, b TEXT)");
+        String file = write("long.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(100_000) + "\n").repeat(11 * 33));
+        cluster.command("load", "forgotten", file, "--empty-rows", "skip");
+
+        assertThat(cluster.command("load", "forgotten", file, "--empty-rows", "keep")
+                        .out())
+                .contains("an earlier run had loaded 365");
+        assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[364]]");
+    }
+
     @Test
     void aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn() throws IOException {
         cluster.sql("CREATE TABLE regions (id INTEGER)");
