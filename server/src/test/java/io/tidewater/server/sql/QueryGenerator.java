@@ -73,7 +73,7 @@ public final class QueryGenerator {
         String[] parts = block.sql().split(Expressions.MARK, -1);
         for (int index = 0; index < parts.length; index++) {
             String text = index % 2 == 0 ? parts[index] : literal(values.get(Integer.parseInt(parts[index])));
-            plain.append(text);
+            plain.append(index % 2 == 1 && asParameters ? meaning(values.get(Integer.parseInt(parts[index]))) : text);
             if (index % 2 == 1 && asParameters) {
                 Integer number = Integer.valueOf(parts[index]);
                 if (!numbered.contains(number)) {
@@ -85,6 +85,13 @@ public final class QueryGenerator {
             sql.append(text);
         }
         return new GeneratedQuery(sql.toString(), parameters, plain.toString(), block.ordered());
+    }
+
+    /** A time that is a parameter keeps its offset and its time of day, which its literal would lose. */
+    private static String meaning(Object value) {
+        return value instanceof String text && text.matches("\\d{4}-\\d\\d-\\d\\dT.*")
+                ? "CAST(TIMESTAMPTZ %s AS TIMESTAMP)".formatted(literal(text))
+                : literal(value);
     }
 
     private static String literal(Object value) {
