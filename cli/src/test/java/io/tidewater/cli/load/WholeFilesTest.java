@@ -114,7 +114,7 @@ class WholeFilesTest {
         cluster.sql("CREATE TABLE reread (a INTEGER, b TEXT)");
         String padded = write("padded.csv", "a,b\n1,2\n,\n,\n");
         // Its first batch ends at the same row either way, so only that batch differs.
-        String gap = write("gap.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(100_000) + "\n").repeat(15));
+        String gap = write("gap.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(2_000) + "\n").repeat(600));
 
         for (String file : List.of(padded, gap)) {
             cluster.command("load", "reread", file, "--empty-rows", "skip");
@@ -125,20 +125,20 @@ class WholeFilesTest {
                             .out())
                     .contains("loaded 0 rows");
         }
-        assertThat(rowsOf("SELECT count(*) FROM reread")).isEqualTo("[[17]]");
+        assertThat(rowsOf("SELECT count(*) FROM reread")).isEqualTo("[[602]]");
     }
 
     /** A known issue: the second load should stop, since the table lacks the row of nulls. */
     @Test
     void expectedFailureOfADifferenceBeforeTheRememberedBatches() throws IOException {
         cluster.sql("CREATE TABLE forgotten (a INTEGER, b TEXT)");
-        String file = write("long.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(100_000) + "\n").repeat(11 * 33));
+        String file = write("long.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(2_000) + "\n").repeat(512 * 32 + 1));
         cluster.command("load", "forgotten", file, "--empty-rows", "skip");
 
         assertThat(cluster.command("load", "forgotten", file, "--empty-rows", "keep")
                         .out())
-                .contains("an earlier run had loaded 365");
-        assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[364]]");
+                .contains("an earlier run had loaded 16,387");
+        assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[16386]]");
     }
 
     @Test
