@@ -40,23 +40,31 @@ class OldStoreTest {
             old.forEach((key, bytes) -> store.put(key, bytes, soon()));
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
-            write(cluster, "replicated");
+            // The seal of the new epoch's start record finds the gap too, and may come before this write.
+            InProcessCluster.Answer first = cluster.write(0, "t", "timeout_ms=120000", "{\"id\": 1}");
+            boolean isTaken = first.status() == 200;
+            if (!isTaken) {
+                assertRefused(first);
+            }
             eventually(() -> cluster.sql(0, "SELECT error FROM system.failures")
                     .toString()
                     .contains("lacks rows that were durable"));
 
-            JsonNode refusal =
-                    cluster.write(0, "t", "timeout_ms=120000", "{\"id\": 1}").error(503, "UNAVAILABLE");
-            assertThat(refusal.get("message").asText()).contains("lacks rows");
-            assertThat(refusal.get("outcome").asText()).isEqualTo("not_written");
+            assertRefused(cluster.write(0, "t", "timeout_ms=120000", "{\"id\": 1}"));
 
             IntStream.range(0, 3).forEach(cluster::stop);
             current.forEach((key, bytes) -> store.put(key, bytes, soon()));
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
             assertThat(write(cluster, "durable")).isEqualTo("durable");
-            assertThat(cluster.sql(0, "SELECT count(*) FROM t").get("rows")).hasToString("[[4]]");
+            assertThat(cluster.sql(0, "SELECT count(*) FROM t").get("rows")).hasToString(isTaken ? "[[4]]" : "[[3]]");
         }
+    }
+
+    private static void assertRefused(InProcessCluster.Answer write) {
+        JsonNode refusal = write.error(503, "UNAVAILABLE");
+        assertThat(refusal.get("message").asText()).contains("lacks rows");
+        assertThat(refusal.get("outcome").asText()).isEqualTo("not_written");
     }
 
     private static Map<String, byte[]> pointersIn(ObjectStore store) {
