@@ -153,10 +153,12 @@ class LeastNodeTest {
     private void write(String table, String csv) {
         String path = "%s/rows?producer=p%d&sequence=0&timeout_ms=%d"
                 .formatted(Api.tablePath(table), producers.incrementAndGet(), TIMEOUT.toMillis());
+        Deadline deadline = Deadline.afterMillis(TIMEOUT.toMillis());
         JsonNode answer = Stream.generate(() -> send(request("n1", path)
                         .header("Content-Type", "text/csv")
                         .POST(HttpRequest.BodyPublishers.ofString(csv))))
-                .dropWhile(reply -> reply.statusCode() == 429 || reply.statusCode() == 503)
+                .dropWhile(reply ->
+                        (reply.statusCode() == 429 || reply.statusCode() == 503) && !deadline.hasPassed() && allRun())
                 .map(reply -> parse(reply.body()))
                 .findFirst()
                 .orElseThrow();

@@ -208,11 +208,18 @@ class DifferentialSqlTest {
             String meant = expected.or(() -> plainValue(query.withLiterals())).orElse("a refusal");
             return actual.equals(meant) ? Optional.empty() : Optional.of("%s, not %s".formatted(actual, meant));
         } catch (TidewaterException | SQLException e) {
-            boolean rightly =
-                    expected.isEmpty() || plainValue(query.withLiterals()).isEmpty();
+            boolean rightly = blamesTheStatement(e)
+                    && (expected.isEmpty() || plainValue(query.withLiterals()).isEmpty());
             refusedByBoth += rightly ? 1 : 0;
             return rightly ? Optional.empty() : Optional.of(e.toString());
         }
+    }
+
+    /** PostgreSQL's classes 22 and 42 are for wrong values and wrong statements. */
+    private static boolean blamesTheStatement(Exception refusal) {
+        return refusal instanceof SQLException e
+                ? String.valueOf(e.getSQLState()).matches("(22|42)...")
+                : QueryErrors.isDueToSql(TidewaterException.from(refusal));
     }
 
     private static Optional<String> plainValue(String sql) {

@@ -41,7 +41,9 @@ final class Interfaces implements AutoCloseable {
                 JsonNode answer = cluster.post(1, "/v1/sql", Map.of("sql", numbered(sql), "params", parameters))
                         .json();
                 if (answer.has("error")) {
-                    throw new TidewaterException(ErrorCode.INVALID_SQL, answer.toString());
+                    throw new TidewaterException(
+                            ErrorCode.valueOf(answer.at("/error/code").asText()),
+                            answer.at("/error/message").asText());
                 }
                 yield answer.at("/rows/0/0").asText();
             }
