@@ -17,4 +17,4 @@ Lowering every token of an earlier incarnation would need no second check, but w
 
 **What is left.** Tokens of earlier releases, those that a Java client of one has passed on, and those given out while none of the partition's replicas answered do not have the last row. For them nothing can tell.
 
-**Tests.** `RestoredCutTest`, which had asserted the refusal, and `TokenTest`.
+**Tests.** `RestoredCutTest`, which had asserted the refusal, and `TokenTest`. `RestoredCutTest.expectedFailureOfTheSameCutWithoutItsLastRows` shows what is left.

@@ -11,4 +11,6 @@ the request gets `UNAVAILABLE`. The node's `/health` still says that it serves.
 
 **Cost.** While the controller has no leader for over 6 s, a request to a partition without a leader fails after 8 s instead of at its deadline.
 
-**Test.** `LeaderRouterTest`.
+**What is left.** Such a node still refuses requests for partitions that have moved, though other nodes could tell it where. Sending the controller's news by a detour was not tried.
+
+**Test.** `LeaderRouterTest`, whose `expectedFailureOfARequestOnANodeThatCannotHearOfAnotherLeader` shows both the early answer and the refusal.

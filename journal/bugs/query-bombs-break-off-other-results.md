@@ -9,4 +9,4 @@ Of the others' 1,199 queries, 4 were broken off in the middle of their rows and 
 
 **Not fixed.** It needs a process for each statement, or results that are held back whole, which would end streaming. Neither was tried.
 
-**Test.** `EngineProcessTest.aStatementThatHasGivenRowsIsNotRunAgain` shows the error.
+**Test.** `EngineProcessTest.expectedFailureOfAResultBesideAQueryThatNeverFits`.

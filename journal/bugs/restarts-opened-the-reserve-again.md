@@ -9,6 +9,6 @@
 **Fix.** What a node replays above 80% of its budget counts as admitted.
 
 **Cost.** A node that moves have overfilled, and that then restarts in the same outage, has no reserve until the store is back, as in 0.3.0. Nor have overfilled nodes that share its partitions.
-That is still so, and `docs/overload.md` says it. Telling moved rows from admitted ones after a restart would need that count on the disk.
+That is still so, and `docs/overload.md` says it. Telling moved rows from admitted ones after a restart would need that count on the disk, which was not tried.
 
-**Test.** `FairSharesTest.restartsDoNotOpenTheReserveAgain`.
+**Test.** `FairSharesTest.restartsDoNotOpenTheReserveAgain`. Its `expectedFailureOfAQuietProducerOnceAnOverfilledNodeHasRestarted` shows the cost, which is open.

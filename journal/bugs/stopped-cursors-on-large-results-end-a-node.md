@@ -11,3 +11,4 @@
 **Cost.** On such a node, the sixth to eleventh cursor that stops on rows of 5 MB gets `OVERLOADED` after 30 s, as do other reads of such rows meanwhile. Results go through the spill folder while stopped readers hold all the spare heap. Speed was not measured.
 
 **Test.** `DeliveryTest.aStatementWhoseClientHasStoppedHoldsOneLargeRowAndCountsIt`. Both scenes were run again on real nodes, and none ended.
+`DeliveryTest.expectedFailureOfAReadBehindCursorsThatHaveStoppedOnLargeRows` shows the refusal, which is open. A row cannot be sliced, so its reader holds it whole; taking it back from a stopped reader was not tried.

@@ -11,4 +11,4 @@
 **What is left.** The small drain of 13 is still there, and its cause is not known. The sizing guide counts on no drain. Fault 9 was first seen with four times this backlog, on single cores,
 and neither that nor the paging of an index of 55M records was run. Nor was a table that nobody has read for 20 minutes.
 
-**Test.** None in the project.
+**Test.** None in the project. While the cause of 13 is unknown, a test could only measure a rate over minutes, which would depend on the machine.

@@ -69,6 +69,17 @@ class RestoredCutTest {
         }
     }
 
+    /** A known issue: this cut should be read too. Tokens of earlier releases are like it, and those that no replica completed. */
+    @Test
+    void expectedFailureOfTheSameCutWithoutItsLastRows() {
+        Token bare = Token.of(Token.parse(cuts.getFirst()).cuts());
+        assertThat(bare.lastRows()).isEmpty();
+
+        for (String use : List.of("at", "after", "since")) {
+            post("/v1/sql", Map.of("sql", COUNT, use, List.of(bare.toString()))).error(410, "POSITION_LOST");
+        }
+    }
+
     @Test
     void itReachesItsStagesAlsoWhenMerged() {
         TokenSet merged = new TokenSet();

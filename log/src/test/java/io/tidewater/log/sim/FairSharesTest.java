@@ -50,16 +50,7 @@ class FairSharesTest {
 
     @Test
     void nodesThatMovesHaveOverfilledServeQuietProducersWithinABound() {
-        start(6, 6);
-        flood("first", 0);
-        flood("second", 3);
-        List<List<String>> steps =
-                List.of(List.of("n3", "n4", "n2"), List.of("n3", "n1", "n2"), List.of("n0", "n1", "n2"));
-        for (List<String> replicas : steps) {
-            scene.controller.reassign(3, replicas.get(0), replicas);
-            scene.scheduler.runFor(3_000);
-        }
-        assertThat(percentFull(0)).isGreaterThan(125);
+        overfillByMoves();
         assertThat(write("first", 0, FLOOD_ROWS)).isFalse();
         assertQuietProducersAndStatusCallsPass();
 
@@ -69,6 +60,21 @@ class FairSharesTest {
             names++;
         }
         assertThat(percentFull(0) - before).isBetween(10L, 25L);
+    }
+
+    /** A known issue: the row should pass as it did before, but a replay cannot tell moved rows from those of the reserve. */
+    @Test
+    void expectedFailureOfAQuietProducerOnceAnOverfilledNodeHasRestarted() {
+        overfillByMoves();
+        assertThat(write("quiet", 0, 1)).isTrue();
+
+        scene.node(0).kill();
+        scene.node(0).start();
+        scene.settle();
+        scene.scheduler.runFor(1_500);
+
+        Write row = scene.world.promises.newWrite(0, "quiet", 1, 1);
+        assertThat(scene.write(row, Level.REPLICATED).problem().message()).contains("hot.max_bytes");
     }
 
     @ParameterizedTest
@@ -132,6 +138,19 @@ class FairSharesTest {
     private void start(int nodes, int partitions) {
         scene = new Scene(nodes, partitions, Position.ROLLOVER_INDEX, 8 << 10);
         scene.lake.down = true;
+    }
+
+    private void overfillByMoves() {
+        start(6, 6);
+        flood("first", 0);
+        flood("second", 3);
+        List<List<String>> steps =
+                List.of(List.of("n3", "n4", "n2"), List.of("n3", "n1", "n2"), List.of("n0", "n1", "n2"));
+        for (List<String> replicas : steps) {
+            scene.controller.reassign(3, replicas.get(0), replicas);
+            scene.scheduler.runFor(3_000);
+        }
+        assertThat(percentFull(0)).isGreaterThan(125);
     }
 
     private void flood(String producer, int partition) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -77,6 +79,25 @@ class DeliveryTest {
         assertThat(drain(holding(page(3_000, 1_000), 60_000))).isNotEmpty();
         first.letGo();
         assertThat(drain(holding(page(1, 3 * MIB), 60_000))).hasSize(1);
+    }
+
+    @Test
+    void aLargeRowThatNobodyReadsYetTakesNoTurn() {
+        holding(page(1, 3 * MIB), 60_000);
+
+        assertThat(room.largeRows().reservedBytes()).isZero();
+    }
+
+    /** A known issue: the read should pass, however long the cursors stay open. */
+    @Test
+    void expectedFailureOfAReadBehindCursorsThatHaveStoppedOnLargeRows() {
+        // The first row lies in the spare heap, and the second takes the turn.
+        holding(page(1, 3 * MIB / 2), 60_000).take();
+        holding(page(1, 3 * MIB / 2), 60_000).take();
+
+        assertThatThrownBy(holding(page(1, 3 * MIB / 2), 50)::take)
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
     }
 
     @Test

@@ -110,6 +110,23 @@ class EngineProcessTest {
         assertThat(failure.problem().retryAfterMillis()).isPositive();
     }
 
+    /** A known issue: the result should go on, but it shares the process that is killed for the other statement. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void expectedFailureOfAResultBesideAQueryThatNeverFits() {
+        ProcessHandle shared = process();
+        BatchStream innocent = engine.run(Statement.of("FROM range(100000000)"), soon());
+        assertThat(innocent.next()).isNotNull();
+
+        TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('x', 40000), 40000))", Map.of());
+
+        assertThat(ofCulprit.code()).isIn(ErrorCode.TOO_LARGE, ErrorCode.OVERLOADED);
+        assertThat(process().pid()).isNotEqualTo(shared.pid());
+        assertThat(catchThrowableOfType(TidewaterException.class, innocent::drain)
+                        .code())
+                .isEqualTo(ErrorCode.OVERLOADED);
+    }
+
     @Test
     void aStatementThatHasReadAStreamIsNotRunAgain() {
         Path file = directory.resolve("stream");
