@@ -19,6 +19,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.table.TableDefinition;
 import java.lang.reflect.InvocationHandler;
@@ -98,7 +99,8 @@ class WriteGatewayTest {
                 (self, method, arguments) -> method.isDefault()
                         ? InvocationHandler.invokeDefault(self, method, arguments)
                         : method.getName().equals("state") ? STATE : null);
-        return new WriteGateway(node.context(), cluster, logs, null, new LeaderRouter(cluster, timer), null)
+        Catalog catalog = fake(Catalog.class, InvocationHandler::invokeDefault);
+        return new WriteGateway(node.context(), cluster, logs, catalog, new LeaderRouter(cluster, timer), null)
                 .write(
                         table,
                         new BatchBuilder(COLUMNS).addRow(1L).build(),
