@@ -161,4 +161,5 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-short-reads](runs-short-reads.md) | Short reads at their peak, 0.2.0 against 0.3.0 |
 | [runs-large-clusters](runs-large-clusters.md) | Large clusters, at 0.3.0 |
 | [old-crowd-faults-on-one-machine](old-crowd-faults-on-one-machine.md) | Zones, cold starts and kills on 15 small nodes, at 0.4.0 |
+| [runs-memory-leads](runs-memory-leads.md) | Leads on memory and reads that did not show, at 0.4.0 |
 | [rows-under-an-old-floor](rows-under-an-old-floor.md) | An upgrade from 0.2.0 with expired rows in the log |
