@@ -62,6 +62,13 @@ class ParameterValuesTest {
                 "ts IN (SELECT x FROM (VALUES ($1), ($1)) v(x))",
                 "date_diff('minute', ts, $1) = 0",
                 "note = coalesce($1, 'x') AND note LIKE $1 AND contains(note, $1) AND list_contains([$1, $1], note)",
+                "EXISTS (SELECT $1 AS since FROM t WHERE ts = since)",
+                "EXISTS (SELECT $1 AS \"Ä\", \"Ä\" AS b FROM t GROUP BY wh HAVING max(ts) = b)",
+                "EXISTS (SELECT ts FROM t INTERSECT SELECT $1)",
+                "ts = (SELECT min(g) FROM generate_series($1, TIMESTAMP '2026-03-02', INTERVAL 1 HOUR) s(g))",
+                "ts IN (FROM unnest([$1, TIMESTAMP '2020-01-01']))",
+                "ts = ({'a': coalesce($1, TIMESTAMP '2020-01-01')}).a",
+                "ts IN (VALUES (greatest(list_transform([$1], lambda e: e)[1], [$1][1])), ([$1, $1][2]))",
                 "ts = if(wh > 0, $1, '2020-01-01')",
                 "ts IN (SELECT x FROM unnest([$1, $1]) WITH ORDINALITY v(x))",
                 "ts IN (FROM generate_series(coalesce($1, $1)::TIMESTAMP, $1::TIMESTAMP, INTERVAL 1 HOUR))",
@@ -99,6 +106,9 @@ class ParameterValuesTest {
             strings = {
                 "wh * $1 = 140",
                 "wh + $1 > 500",
+                "(SELECT y FROM (SELECT $1 AS rate, wh * rate AS y FROM t)) = 140",
+                "NOT EXISTS (SELECT $1 AS least FROM t WHERE wh - 500 = least)",
+                "(SELECT min(x) FROM unnest([$1, 7]) u(x)) = 0.28",
                 "(SELECT sum(wh) * $1 FROM t) = 140",
                 "wh - 500 < $1 AND wh - 500 <> coalesce($1, '1') AND wh - 500 <> nullif($1, '')",
                 "wh - 500 NOT IN (SELECT unnest([$1, $1]))",
@@ -251,6 +261,7 @@ class ParameterValuesTest {
 
         assertThat(rows("SELECT ts, note, count(*) FROM u GROUP BY ALL"))
                 .isEqualTo("[[2026-03-01T12:00, %s, 2]]".formatted(NOON_UTC));
+        assertThat(rows("SELECT coalesce($1, ts) FROM t", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
         assertThat(rows("SELECT $1", NOON_UTC)).isEqualTo("[[%s]]".formatted(NOON_UTC));
         assertThat(rows("SELECT x::TIMESTAMP FROM (SELECT $1 AS x)", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
     }

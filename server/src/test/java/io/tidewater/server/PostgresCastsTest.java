@@ -92,6 +92,9 @@ class PostgresCastsTest extends PostgresFixture {
                 "price = '.00012'::numeric AND price = '+0.00012'::decimal AND price = 0.00012::numeric",
                 "price = CAST('0.00012' AS numeric) AND price = numeric '0.00012'",
                 "price = '0.00012'::numeric::numeric AND price = ('{0.00012}'::numeric[]::numeric[])[1]",
+                "-price = CAST(-0.00012 AS numeric) AND -price = (-0.00012)::numeric AND price = ('0.00012')::numeric",
+                "b = '\\x0102'::pg_catalog.bytea AND abs(-0.00012)::numeric = 0",
+                "100000 * CAST('100000' AS numeric) = 10000000000 AND 7 // decimal '2' = 3.5",
                 "float '0.1234567890123' = 0.1234567890123e0",
                 "E'Z\\u00fcrich \\U0001F600\\u0027\\\\u0041' = 'Zürich \uD83D\uDE00''\\u0041'"
             })
@@ -118,6 +121,15 @@ class PostgresCastsTest extends PostgresFixture {
             select.setObject(1, new int[] {4, 5});
             assertThat(rows(select.executeQuery())).containsExactly("4", "5");
         }
+    }
+
+    @Test
+    void bareBytesAreFoundInALongInsertAndBesideAnyParameter() throws SQLException {
+        run("CREATE TABLE frames (k INTEGER, s TEXT, b BLOB)");
+        run("INSERT INTO frames VALUES (1, '\\x41', '\\x0102')" + ", (0, 'a', '\\x41')".repeat(20_000));
+        assertThat(withText("SELECT s FROM frames WHERE k * ? >= 0 AND b = '\\x0102'", "2"))
+                .containsExactly("\\x41");
+        assertThat(withText("SELECT (?)::numeric", "0.00012")).containsExactly("0.00012");
     }
 
     @Test

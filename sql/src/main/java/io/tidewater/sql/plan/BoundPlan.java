@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 final class BoundPlan {
     /** What stands at an offset of the statement's text. */
     interface Text {
-        /** Negative for anything but a marked constant. */
-        int useAt(long offset);
+        /** The marked constant, or those that an alias stands for, since DuckDB gives its copy of a constant the alias's offset. */
+        Set<Integer> usesAt(long offset);
 
         boolean isCastAt(long offset);
     }
@@ -98,7 +98,16 @@ final class BoundPlan {
                 merge(all(node.path("expressions"))
                         .map(row -> expressions(row, input))
                         .toList());
-            case "LOGICAL_UNION", "LOGICAL_EXCEPT", "LOGICAL_INTERSECT" -> merge(inputs);
+            case "LOGICAL_UNION" -> merge(inputs);
+            case "LOGICAL_EXCEPT", "LOGICAL_INTERSECT" -> {
+                for (int index = 0; index < inputs.getFirst().size(); index++) {
+                    Flow left = inputs.getFirst().get(index).flat();
+                    Flow right = column(inputs.getLast(), index).flat();
+                    meet(left, right, !right.madeText().isEmpty());
+                    meet(right, left, !left.madeText().isEmpty());
+                }
+                yield merge(inputs);
+            }
             case "LOGICAL_AGGREGATE_AND_GROUP_BY" ->
                 concat(
                         concat(
@@ -201,11 +210,9 @@ final class BoundPlan {
     private Flow expression(JsonNode node, List<Flow> input) {
         return switch (node.path("type").asText()) {
             case "VALUE_CONSTANT" -> {
-                int use = text.useAt(node.path("query_location").asLong());
-                if (use >= 0) {
-                    destinations.putIfAbsent(use, new HashSet<>());
-                }
-                yield use < 0 ? Flow.NONE : Flow.ofUse(use);
+                Set<Integer> uses = text.usesAt(node.path("query_location").asLong());
+                uses.forEach(use -> destinations.putIfAbsent(use, new HashSet<>()));
+                yield Flow.anyOf(uses.stream().map(Flow::ofUse).toList());
             }
             case "BOUND_REF" -> column(input, node.path("index").asInt());
             case "BOUND_COLUMN_REF" ->
@@ -309,22 +316,24 @@ final class BoundPlan {
     }
 
     private void meet(Flow own, Flow other, boolean asText) {
-        if (!own.uses().isEmpty() && blanks.containsAll(own.uses())) {
-            own.uses()
+        if (isBlank(own)) {
+            own.origins()
                     .forEach(blank -> comparedWith
                             .computeIfAbsent(blank, _ -> new HashSet<>())
-                            .addAll(other.uses()));
+                            .addAll(other.origins()));
         }
         // DuckDB compares a value with itself to join a correlated subquery back.
-        if (!asText
-                || own.uses().equals(other.uses())
-                || (!other.uses().isEmpty() && blanks.containsAll(other.uses()))) {
+        if (!asText || own.uses().equals(other.uses()) || isBlank(other)) {
             return;
         }
         other.madeText().forEach(type -> reach(own, new Destination(How.MET, type, false)));
         if (other.madeText().isEmpty()) {
             reach(own, Destination.TEXT);
         }
+    }
+
+    private boolean isBlank(Flow flow) {
+        return !flow.uses().isEmpty() && flow.uses().stream().allMatch(use -> blanks.contains(use < 0 ? ~use : use));
     }
 
     private Flow convert(Flow flow, JsonNode nestedFrom, JsonNode nestedTo, boolean isAsked) {
@@ -353,11 +362,15 @@ final class BoundPlan {
         if (isAsked || !hasText(to)) {
             reach(flat, new Destination(isAsked ? How.CAST : How.CONVERTED, nameOfType(to), flat.isOrdered()));
         }
-        return isAsked && hasText(to) ? Flow.NONE : flat;
+        if (hasText(to)) {
+            return isAsked ? Flow.NONE : flat;
+        }
+        return flat.converted();
     }
 
     private void reach(Flow flow, Destination destination) {
-        flow.uses()
+        flow.uses().stream()
+                .filter(use -> use >= 0)
                 .forEach(use ->
                         destinations.computeIfAbsent(use, _ -> new HashSet<>()).add(destination));
     }

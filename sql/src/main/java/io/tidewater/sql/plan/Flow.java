@@ -3,12 +3,13 @@ package io.tidewater.sql.plan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Where a value of a {@link BoundPlan} can have come from unchanged. A list has its elements' flow.
  *
- * @param uses the numbers of the marked constants
+ * @param uses the numbers of the marked constants, and the complements of those that are text no longer
  * @param madeText the types of the values that DuckDB has made text unasked
  * @param fields those of a struct, if they can be told apart. The sets are then empty
  */
@@ -63,6 +64,16 @@ record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flo
 
     Flow field(int index, int width) {
         return fields.size() == width && index >= 0 && index < width ? fields.get(index) : flat();
+    }
+
+    /** Of a value that has become another type, after which nothing more can happen to its text. */
+    Flow converted() {
+        return new Flow(origins().stream().map(use -> ~use).collect(Collectors.toSet()), Set.of(), false, List.of());
+    }
+
+    /** The marked constants, be they text still or not. */
+    Set<Integer> origins() {
+        return uses.stream().map(use -> use < 0 ? ~use : use).collect(Collectors.toSet());
     }
 
     Flow ordered() {

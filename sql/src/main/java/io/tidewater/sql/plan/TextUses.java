@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -183,29 +184,35 @@ final class TextUses {
 
         /** Returns the uses that have become values, which can change the types around others. */
         private List<Integer> typeWhatLoses(BoundPlan plan) {
-            // DuckDB computes some constants as it binds, as those of a table function, but it computes no subquery.
-            Map<Integer, Expr> unfolded = new HashMap<>();
-            units.stream()
+            // DuckDB computes some constants as it binds, but no subquery.
+            Set<List<Integer>> missing = units.stream()
                     .filter(unit -> unit.stream().noneMatch(use -> plan.has(use) || readings.get(use) == Reading.TYPED))
-                    .flatMap(List::stream)
-                    .forEach(use -> unfolded.put(use, asSubquery(literal(use))));
-            BoundPlan second = unfolded.isEmpty() ? plan : bind(unfolded).orElse(plan);
-            List<Integer> typed = new ArrayList<>();
+                    .collect(Collectors.toSet());
+            Function<Integer, Expr> unfolded = use -> asSubquery(literal(use));
+            Optional<BoundPlan> together = missing.isEmpty()
+                    ? Optional.empty()
+                    : bindWith(missing.stream().flatMap(List::stream).toList(), unfolded);
+            Map<Integer, Reading> found = new TreeMap<>();
             for (List<Integer> unit : units) {
-                BoundPlan source = unfolded.containsKey(unit.getFirst()) ? second : plan;
+                Optional<BoundPlan> own =
+                        missing.contains(unit) ? together.or(() -> bindWith(unit, unfolded)) : Optional.of(plan);
+                // A subquery's text turns into no other type. So if only a value binds there, the literal was made one.
+                boolean isValue = own.isEmpty()
+                        && bindWith(unit, use -> constant(use, Reading.TYPED)).isPresent();
+                BoundPlan source = own.orElse(plan);
                 for (int use : unit) {
                     int seen = source.has(use)
                             ? use
                             : unit.stream().filter(source::has).findFirst().orElse(use);
                     if (readings.get(use) != Reading.TYPED) {
-                        readings.put(use, read(use, source.destinationsOf(seen)));
-                        if (readings.get(use) == Reading.TYPED) {
-                            typed.add(use);
-                        }
+                        found.put(use, isValue ? Reading.TYPED : read(use, source.destinationsOf(seen)));
                     }
                 }
             }
-            return typed;
+            readings.putAll(found);
+            return found.keySet().stream()
+                    .filter(use -> found.get(use) == Reading.TYPED)
+                    .toList();
         }
 
         /**
@@ -245,6 +252,10 @@ final class TextUses {
                     readings.put(use, isOpen ? Reading.AS_GIVEN : Reading.TYPED);
                 }
             }
+        }
+
+        private Optional<BoundPlan> bindWith(List<Integer> unit, Function<Integer, Expr> constants) {
+            return bind(unit.stream().collect(Collectors.toMap(use -> use, constants)));
         }
 
         private Optional<BoundPlan> bind(Map<Integer, Expr> others) {

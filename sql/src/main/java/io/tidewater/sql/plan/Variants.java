@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -12,6 +13,7 @@ import io.tidewater.sql.tree.SqlPrinter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Has DuckDB bind one statement with various constants for its uses. */
@@ -30,6 +34,10 @@ final class Variants {
     /** What a macro expands to has offsets in the macro's own text, so the statement starts beyond those. */
     private static final String MARGIN = " ".repeat(2_048);
 
+    /** A name as it is printed, with its last part as the group. */
+    private static final Pattern NAME = Pattern.compile("(?:\\.?\"((?:[^\"]++|\"\")*+)\")+");
+
+    private final Map<String, Set<Integer>> usesByAlias = new HashMap<>();
     private final Function<String, Optional<JsonNode>> binder;
     private final IntFunction<String> kinds;
     private final Set<Integer> blanks;
@@ -53,6 +61,7 @@ final class Variants {
         this.kinds = kinds;
         this.blanks = blanks;
         this.targets = targets;
+        numbered.blocks().forEach(this::noteAliases);
         Query whole = numbered.rewriteExpressions(this::shorten)
                 .rewrite(block -> block.body() instanceof Select select
                         ? block.withBody(select.withFrom(select.from().rewrite(this::simplify)))
@@ -90,8 +99,22 @@ final class Variants {
         String bytes = new String(sql.toString().getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
         BoundPlan.Text text = new BoundPlan.Text() {
             @Override
-            public int useAt(long at) {
-                return uses.floorEntry(at).getValue();
+            public Set<Integer> usesAt(long at) {
+                int use = uses.floorEntry(at).getValue();
+                if (use >= 0) {
+                    return Set.of(use);
+                }
+                Matcher name = NAME.matcher(bytes);
+                return at > 0
+                                && at < bytes.length()
+                                && name.region((int) at, bytes.length()).lookingAt()
+                        ? usesByAlias.getOrDefault(
+                                Identifiers.fold(new String(
+                                                name.group(1).getBytes(StandardCharsets.ISO_8859_1),
+                                                StandardCharsets.UTF_8)
+                                        .replace("\"\"", "\"")),
+                                Set.of())
+                        : Set.of();
             }
 
             @Override
@@ -100,6 +123,18 @@ final class Variants {
             }
         };
         return binder.apply(sql.toString()).map(plan -> new BoundPlan(plan, text, blanks, targets));
+    }
+
+    /** An item can be a use, or the alias of an earlier one. */
+    private void noteAliases(Query block) {
+        for (Item item : block.body() instanceof Select select ? select.items() : List.<Item>of()) {
+            Set<Integer> uses = item.value() instanceof Expr.Name(List<String> path) && path.size() == 1
+                    ? usesByAlias.getOrDefault(Identifiers.fold(path.getFirst()), Set.of())
+                    : useOf(item.value()) < 0 ? Set.of() : Set.of(useOf(item.value()));
+            usesByAlias
+                    .computeIfAbsent(Identifiers.fold(item.name()), _ -> new HashSet<>())
+                    .addAll(Set.copyOf(uses));
+        }
     }
 
     private Expr shorten(Expr node) {
@@ -125,20 +160,37 @@ final class Variants {
         return switch (relation) {
             case Relation.Values(List<List<Expr>> rows, Relation.Alias alias) ->
                 new Relation.Values(shorten(rows, row -> row), alias);
-            // DuckDB cannot show the plan of one whose arguments are not constants.
-            case Relation.TableFunction function
-            when function.withOrdinality() ->
-                new Relation.Derived(
-                        Query.of(Select.of(
-                                List.of(
-                                        Item.of(Expr.Star.ALL),
-                                        new Item(Expr.Cast.of(Expr.Literal.NULL, "BIGINT"), "ordinality")),
-                                new Relation.TableFunction(
-                                        function.call(), false, Relation.Alias.of(function.aliasName())),
-                                null)),
-                        function.alias().orNamed(function.aliasName()));
+            case Relation.TableFunction function -> asSubquery(function);
             default -> relation;
         };
+    }
+
+    /**
+     * DuckDB computes a table function's arguments as it binds, so its scalar twin stands in for it. And it cannot show the plan of one
+     * with ordinality whose arguments are not constants.
+     */
+    private static Relation asSubquery(Relation.TableFunction function) {
+        Expr.Call call = function.call();
+        boolean hasTwin = List.of("unnest", "range", "generate_series").contains(call.name())
+                && call.contains(node -> useOf(node) >= 0)
+                && call.arguments().stream()
+                        .allMatch(argument -> argument.name().isEmpty());
+        if (!hasTwin && !function.withOrdinality()) {
+            return function;
+        }
+        List<Item> items = new ArrayList<>();
+        items.add(
+                hasTwin
+                        ? new Item(call.name().equals("unnest") ? call : Expr.Call.of("unnest", call), call.name())
+                        : Item.of(Expr.Star.ALL));
+        if (function.withOrdinality()) {
+            items.add(new Item(Expr.Cast.of(Expr.Literal.NULL, "BIGINT"), "ordinality"));
+        }
+        Relation from = hasTwin
+                ? new Relation.None()
+                : new Relation.TableFunction(call, false, Relation.Alias.of(function.aliasName()));
+        return new Relation.Derived(
+                Query.of(Select.of(items, from, null)), function.alias().orNamed(function.aliasName()));
     }
 
     private <T> List<T> shorten(List<T> elements, Function<T, List<Expr>> parts) {

@@ -8,6 +8,7 @@ import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Constants;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -72,6 +73,12 @@ public final class PlainValues {
                     : 0;
             lastParameter = Math.max(lastParameter, number);
             return number >= 1 && number <= parameters.size() && add(column, parameters.get(number - 1));
+        }
+        if (column.column().type().equals(ColumnType.BLOB) && tokens.accept("FROM_HEX (")) {
+            Tokens.Token digits = tokens.take();
+            return digits.kind() == Tokens.Kind.STRING
+                    && tokens.accept(")")
+                    && add(column, HexFormat.of().parseHex(digits.text()));
         }
         boolean negative = tokens.accept("-");
         boolean typed = !negative && tokens.accept(column.column().type().toString());

@@ -23,6 +23,10 @@ final class Casts {
     /** The places of DuckDB's bare {@code numeric}. */
     static final int BARE_SCALE = 3;
 
+    private static final int MAX_DIGITS = 38;
+    private static final List<String> BEFORE_OPERAND =
+            List.of("select", "where", "and", "or", "not", "between", "when", "then", "else", "having", "by");
+
     private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");
 
@@ -30,8 +34,9 @@ final class Casts {
      * A cast of one lexeme to a type without a precision, in any of its spellings.
      *
      * @param first the index of its first lexeme
+     * @param sign what a number has before it inside the cast, or empty
      */
-    record Cast(int first, int last, String type, boolean isArray) {
+    record Cast(int first, int last, String type, boolean isArray, String sign) {
         boolean isToNumeric() {
             return type.equals("numeric") || type.equals("decimal");
         }
@@ -39,16 +44,29 @@ final class Casts {
 
     private Casts() {}
 
-    /** Null unless the lexeme at this index is all of a cast's operand. */
+    /** Null unless the lexeme at this index is all of a cast's operand, but for a sign and parentheses. */
     static @Nullable Cast of(List<Lexeme> lexemes, int at) {
-        boolean isCall = is(lexemes, at - 2, "cast") && is(lexemes, at - 1, "(") && is(lexemes, at + 1, "as");
-        if ((isCall || is(lexemes, at + 1, "::"))
-                && at + 2 < lexemes.size()
-                && lexemes.get(at + 2).kind() == Lexeme.Kind.WORD) {
-            boolean isArray = is(lexemes, at + 3, "[") && is(lexemes, at + 4, "]");
-            int next = at + (isArray ? 5 : 3);
-            boolean ends = isCall ? is(lexemes, next, ")") : !is(lexemes, next, "(") && !is(lexemes, next, "[");
-            String type = lexemes.get(at + 2).value();
+        boolean isSigned = lexemes.get(at).kind() == Lexeme.Kind.NUMBER
+                && (is(lexemes, at - 1, "-") || is(lexemes, at - 1, "+"))
+                && is(lexemes, at - 2, "(")
+                && !is(lexemes, at + 1, "::");
+        int first = isSigned ? at - 1 : at;
+        int end = at + 1;
+        while (is(lexemes, first - 1, "(") && is(lexemes, end, ")") && startsOperand(lexemes, first - 1)) {
+            first--;
+            end++;
+        }
+        boolean isCall = is(lexemes, first - 2, "cast") && is(lexemes, first - 1, "(") && is(lexemes, end, "as");
+        int name = is(lexemes, end + 1, "pg_catalog") && is(lexemes, end + 2, ".") ? end + 3 : end + 1;
+        if ((isCall || is(lexemes, end, "::"))
+                && name < lexemes.size()
+                && lexemes.get(name).kind() == Lexeme.Kind.WORD) {
+            boolean isArray = is(lexemes, name + 1, "[") && is(lexemes, name + 2, "]");
+            int next = name + (isArray ? 3 : 1);
+            if (isCall ? !is(lexemes, next, ")") : is(lexemes, next, "(") || is(lexemes, next, "[")) {
+                return null;
+            }
+            String type = lexemes.get(name).value();
             int last = isCall ? next : next - 1;
             // A driver that writes a value with its cast may put it before the statement's own.
             boolean isRepeated = is(lexemes, last + 1, "::")
@@ -56,18 +74,28 @@ final class Casts {
                     && !is(lexemes, last + 3, "(")
                     && is(lexemes, last + 3, "[") == isArray
                     && (!isArray || is(lexemes, last + 4, "]"));
-            return ends
-                    ? new Cast(isCall ? at - 2 : at, isRepeated ? last + (isArray ? 4 : 2) : last, type, isArray)
-                    : null;
+            return new Cast(
+                    isCall ? first - 2 : first,
+                    isRepeated ? last + (isArray ? 4 : 2) : last,
+                    type,
+                    isArray,
+                    isSigned ? lexemes.get(at - 1).value() : "");
         }
         boolean followsType = lexemes.get(at).kind() == Lexeme.Kind.STRING
                 && List.of("bytea", "numeric", "decimal", "float").stream().anyMatch(type -> is(lexemes, at - 1, type));
-        return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), false) : null;
+        return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), false, "") : null;
+    }
+
+    /** False for the parenthesis of a function or a list. */
+    private static boolean startsOperand(List<Lexeme> lexemes, int open) {
+        return open > 0
+                && (lexemes.get(open - 1).kind() == Lexeme.Kind.SYMBOL
+                        || BEFORE_OPERAND.stream().anyMatch(lexemes.get(open - 1)::is));
     }
 
     /** What stands for the whole cast of a string or a number, if DuckDB would misread it. */
     static Optional<String> respell(Lexeme operand, Cast cast) {
-        String text = operand.value();
+        String text = cast.sign() + operand.value();
         if (operand.kind() == Lexeme.Kind.NUMBER) {
             return cast.isArray()
                     ? Optional.empty()
@@ -106,7 +134,8 @@ final class Casts {
             if (code == 0 || !Character.isValidCodePoint(code)) {
                 throw badEscape();
             }
-            return Matcher.quoteReplacement((code == '\'' || code == '\\' ? "\\" : "") + Character.toString(code));
+            // As itself, it could end the string or join an escape before it.
+            return Matcher.quoteReplacement(code < 128 ? "\\%03o".formatted(code) : Character.toString(code));
         });
         if (changed.codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
             throw badEscape();
@@ -125,9 +154,16 @@ final class Casts {
         if (cast.type().equals("float")) {
             return Optional.of(Lexer.quote(text) + "::DOUBLE");
         }
-        return cast.isToNumeric() && DECIMAL.matcher(text).matches()
-                ? Optional.of("(%s)".formatted(new BigDecimal(text.strip()).toPlainString()))
-                : Optional.empty();
+        if (!cast.isToNumeric() || !DECIMAL.matcher(text).matches()) {
+            return Optional.empty();
+        }
+        // Only digits with a point are a decimal by themselves.
+        BigDecimal number = new BigDecimal(text.strip());
+        int digits = number.precision() - number.scale();
+        return Optional.of(
+                number.scale() > 0 || digits > MAX_DIGITS
+                        ? "(%s)".formatted(number.toPlainString())
+                        : "CAST(%s AS DECIMAL(%d,0))".formatted(number.toPlainString(), digits));
     }
 
     /** Numbers bring their own scale, and need only some decimal type for when there are none. */

@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.spi.cluster.Cluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -85,29 +86,15 @@ final class Dialect implements CatalogRewriter.Context {
      * A cast would change nothing for them, and would make a long INSERT slow.
      */
     private static BitSet storedAsTheyAre(List<Lexeme> lexemes, Unrolled statement) {
+        ValueRows rows = ValueRows.of(lexemes);
         BitSet places = new BitSet();
-        boolean inRows = false;
-        int depth = 0;
         for (int at = 0; at < lexemes.size(); at++) {
             Lexeme lexeme = lexemes.get(at);
-            if (lexeme.is("(") || lexeme.is("[") || lexeme.is("{")) {
-                depth++;
-            } else if (lexeme.is(")") || lexeme.is("]") || lexeme.is("}")) {
-                depth--;
-            } else if (depth == 0 && !lexeme.is(",") && !lexeme.is(";")) {
-                if (inRows || lexeme.is("select") || lexeme.is("from")) {
-                    return new BitSet();
-                }
-                inRows = lexeme.is("values");
-            } else if (inRows && depth == 1 && lexeme.kind() == Lexeme.Kind.PARAMETER && at + 1 < lexemes.size()) {
-                Lexeme before = lexemes.get(at - 1);
-                Lexeme after = lexemes.get(at + 1);
-                places.set(
-                        at,
-                        (before.is("(") || before.is(","))
-                                && (after.is(")") || after.is(","))
-                                && !mayHaveOffset(statement, lexeme.parameterNumber() - 1));
-            }
+            places.set(
+                    at,
+                    rows.columnOf(at) >= 0
+                            && lexeme.kind() == Lexeme.Kind.PARAMETER
+                            && !mayHaveOffset(statement, lexeme.parameterNumber() - 1));
         }
         return places;
     }
@@ -193,32 +180,40 @@ final class Dialect implements CatalogRewriter.Context {
         if (places.length == 0) {
             return bytes;
         }
-        int taken = lexemes.stream()
-                .filter(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
-                .mapToInt(Lexeme::parameterNumber)
-                .max()
-                .orElse(0);
-        StringBuilder open = new StringBuilder();
-        int copied = 0;
-        for (int index = 0; index < places.length; index++) {
-            Lexeme string = lexemes.get(places[index]);
-            open.append(statement.sql(), copied, string.start()).append(" $%d ".formatted(taken + index + 1));
-            copied = string.end();
-        }
-        String sql =
-                open.append(statement.sql(), copied, statement.sql().length()).toString();
+        // A long VALUES is too much to describe, and one row tells its columns' types.
+        ValueRows rows = ValueRows.of(lexemes);
+        boolean areWhole = !isRead && Arrays.stream(places).allMatch(at -> rows.columnOf(at) >= 0);
+        String sql = areWhole ? rows.withOneOpenRow(statement.sql()) : withOpenPlaces(statement.sql(), lexemes, places);
         try {
             List<ResultColumn> types = session.backend()
-                    .describe(new Statement.Sql(sql, 0, sql.length()), statement.declaredOids(), isRead)
+                    .describe(new Statement.Sql(sql, 0, sql.length()), List.of(), isRead)
                     .parameters();
-            for (int index = 0; index < places.length && taken + index < types.size(); index++) {
-                bytes.set(places[index], Parameters.oidOf(types.get(taken + index)) == PostgresType.BYTEA.oid());
+            for (int index = 0; index < places.length; index++) {
+                int parameter = areWhole ? rows.columnOf(places[index]) : index;
+                bytes.set(
+                        places[index],
+                        parameter < types.size() && Parameters.oidOf(types.get(parameter)) == PostgresType.BYTEA.oid());
             }
         } catch (PostgresException _) {
             // No parameter can stand there, or the statement has a fault that it will report itself.
         }
         consulted = true;
         return bytes;
+    }
+
+    /** The statement's own parameters become NULL, since one that DuckDB cannot type leaves all others without a type. */
+    private static String withOpenPlaces(String sql, List<Lexeme> lexemes, int[] places) {
+        StringBuilder open = new StringBuilder();
+        int copied = 0;
+        for (int at = 0; at < lexemes.size(); at++) {
+            Lexeme lexeme = lexemes.get(at);
+            int index = Arrays.binarySearch(places, at);
+            if (index >= 0 || lexeme.kind() == Lexeme.Kind.PARAMETER) {
+                open.append(sql, copied, lexeme.start()).append(index < 0 ? " (NULL) " : " $%d ".formatted(index + 1));
+                copied = lexeme.end();
+            }
+        }
+        return open.append(sql, copied, sql.length()).toString();
     }
 
     /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */
