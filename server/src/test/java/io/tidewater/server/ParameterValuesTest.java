@@ -144,6 +144,30 @@ class ParameterValuesTest {
         assertThat(rows("FROM zoned")).isEqualTo("[[2026-07-01T12:00, 2026-07-01 14:00 CET]]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"13:00:00 BST", "14:00 cest", "08:00:00 EDT", "12:00:00 PM"})
+    void aWordAfterATimeMeansWhatItDoesInPostgres(String noon) {
+        assertThat(rows("SELECT count(*) FROM t WHERE ts = $1", "2026-03-01 " + noon))
+                .isEqualTo("[[1]]");
+    }
+
+    @Test
+    void aTimeMayHaveAmOrPm() {
+        assertThat(rows(
+                        "SELECT $1::TIMESTAMP, $2::TIMESTAMP, $3::TIMESTAMP",
+                        "2026-03-01 12:30:00 AM",
+                        "2026-03-01 9:30:00 am",
+                        "2026-03-01 9:30:00 PM"))
+                .isEqualTo("[[2026-03-01T00:30, 2026-03-01T09:30, 2026-03-01T21:30]]");
+    }
+
+    @Test
+    void aTimeThatDuckDbComputesWithAsItBindsKeepsItsType() {
+        String series =
+                "generate_series(coalesce($1, TIMESTAMP '2026-01-01'), TIMESTAMP '2026-03-02', INTERVAL 1 HOUR)";
+        assertThat(rows("SELECT min(g) FROM " + series + " s(g)", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
+    }
+
     @Test
     void textStaysTextBesideAFractionThatIsANumber() {
         for (String sql : List.of(

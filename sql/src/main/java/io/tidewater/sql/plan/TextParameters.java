@@ -37,9 +37,15 @@ public final class TextParameters {
         IN_UTC,
         /** A value of the type that keeps all of it. */
         TYPED,
+        /** The same, as a TIMESTAMP, where the type that the text would have become is not known. */
+        TYPED_IN_UTC,
         /** For the empty string that such a value is compared with, and which is less than any other text. */
         LEAST_NUMBER,
-        LEAST_TIME
+        LEAST_TIME;
+
+        static boolean isValue(@Nullable Reading reading) {
+            return reading == TYPED || reading == TYPED_IN_UTC;
+        }
     }
 
     private static final int MAX_NUMBER_CHARS = 1_000;

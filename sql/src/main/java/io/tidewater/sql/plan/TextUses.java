@@ -4,6 +4,7 @@ import static io.tidewater.sql.plan.Variants.useOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
@@ -134,7 +135,7 @@ final class TextUses {
                     .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
             for (int blank : blanks) {
                 plan.comparedWith(variants.standInFor(blank)).stream()
-                        .filter(use -> readings.get(use) == Reading.TYPED)
+                        .filter(use -> Reading.isValue(readings.get(use)))
                         .findAny()
                         .ifPresent(use -> readings.put(
                                 blank, kindOf(use) == Kind.FRACTION ? Reading.LEAST_NUMBER : Reading.LEAST_TIME));
@@ -186,7 +187,7 @@ final class TextUses {
         private List<Integer> typeWhatLoses(BoundPlan plan) {
             // DuckDB computes some constants as it binds, but no subquery.
             Set<List<Integer>> missing = units.stream()
-                    .filter(unit -> unit.stream().noneMatch(use -> plan.has(use) || readings.get(use) == Reading.TYPED))
+                    .filter(unit -> unit.stream().noneMatch(use -> plan.has(use) || Reading.isValue(readings.get(use))))
                     .collect(Collectors.toSet());
             Function<Integer, Expr> unfolded = use -> asSubquery(literal(use));
             Optional<BoundPlan> together = missing.isEmpty()
@@ -204,14 +205,14 @@ final class TextUses {
                     int seen = source.has(use)
                             ? use
                             : unit.stream().filter(source::has).findFirst().orElse(use);
-                    if (readings.get(use) != Reading.TYPED) {
-                        found.put(use, isValue ? Reading.TYPED : read(use, source.destinationsOf(seen)));
+                    if (!Reading.isValue(readings.get(use))) {
+                        found.put(use, isValue ? Reading.TYPED_IN_UTC : read(use, source.destinationsOf(seen)));
                     }
                 }
             }
             readings.putAll(found);
             return found.keySet().stream()
-                    .filter(use -> found.get(use) == Reading.TYPED)
+                    .filter(use -> Reading.isValue(found.get(use)))
                     .toList();
         }
 
@@ -260,7 +261,10 @@ final class TextUses {
 
         private Optional<BoundPlan> bind(Map<Integer, Expr> others) {
             return variants.bind(use -> others.getOrDefault(
-                    use, readings.get(use) == Reading.TYPED ? constant(use, Reading.TYPED) : literal(use)));
+                    use,
+                    Reading.isValue(readings.get(use))
+                            ? constant(use, Objects.requireNonNull(readings.get(use)))
+                            : literal(use)));
         }
     }
 
@@ -339,6 +343,10 @@ final class TextUses {
             case AS_GIVEN -> literal(use);
             case IN_UTC -> TextParameters.inUtc(valueOf(use));
             case TYPED -> TextParameters.typed(valueOf(use), Objects.requireNonNull(kindOf(use)));
+            case TYPED_IN_UTC ->
+                valueOf(use) instanceof TimeText
+                        ? Expr.Cast.of(constant(use, Reading.TYPED), "TIMESTAMP")
+                        : constant(use, Reading.TYPED);
             case LEAST_NUMBER -> Expr.Cast.of(Expr.Literal.of("-infinity"), "DOUBLE");
             case LEAST_TIME -> Expr.Cast.of(Expr.Literal.of("-infinity"), "TIMESTAMP");
         };
