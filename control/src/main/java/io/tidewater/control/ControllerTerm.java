@@ -272,6 +272,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
+    public void notReplacedAt(long millis) {
+        lookedAtMillis = millis;
+    }
+
+    @Override
     public void recordStored(ClusterRecord record) {
         around.thread().execute(() -> handle(current -> current.recordStored(record)));
     }
@@ -336,7 +341,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 Deadline::nowMillis,
                 InstantSource.system(),
                 new SecureRandom()));
-        long earlierStepMillis = lookedAtMillis;
         while (!ended) {
             long beganMillis = nowMillis();
             try {
@@ -344,9 +348,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 long waitMillis = records.step();
                 long dueMillis = nowMillis() + waitMillis;
                 storeTrouble = null;
-                // What a step has read is acted on by the next.
-                lookedAtMillis = Math.max(lookedAtMillis, waitMillis > 0 ? beganMillis : earlierStepMillis);
-                earlierStepMillis = beganMillis;
+                // A keeper that can wait has acted on all that it has read.
+                if (waitMillis > 0) {
+                    lookedAtMillis = Math.max(lookedAtMillis, beganMillis);
+                }
                 // Blocking calls inside a step can use up a wake-up, so the version decides.
                 while (!ended && state.version() == version && nowMillis() < dueMillis) {
                     pause(dueMillis - nowMillis());

@@ -16,6 +16,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -157,6 +158,17 @@ class IdentityTest extends ClusterFixture {
         await(
                 "no probe is left",
                 () -> nodes.store.list("cluster/probes/", "", soon()).isEmpty());
+    }
+
+    @Test
+    void aLeaderWithoutALeaseServesThoughTwoReadsOfTheRecordOutlastALease() {
+        startWithTable();
+        nodes.killAll();
+        nodes.leaderLatencyMillis = DefinitionsLease.MILLIS / 2 + 1;
+
+        nodes.start(VOTERS);
+
+        VOTERS.forEach(id -> await(id + " serves", () -> nodes.cluster(id).holdsLease()));
     }
 
     @Test

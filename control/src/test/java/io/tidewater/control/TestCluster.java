@@ -57,6 +57,9 @@ final class TestCluster implements AutoCloseable {
     /** The controller leader's requests to the store wait for this. */
     volatile CompletableFuture<Void> readsMayGo = CompletableFuture.completedFuture(null);
 
+    /** How long each of those requests takes. */
+    volatile long leaderLatencyMillis;
+
     /** Nodes that have been given a store of their own. */
     final Map<String, MemoryObjectStore> otherStores = new ConcurrentHashMap<>();
 
@@ -267,6 +270,7 @@ final class TestCluster implements AutoCloseable {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
                     if (Thread.currentThread().getName().equals("cluster-record")) {
                         readsMayGo.join();
+                        Thread.sleep(leaderLatencyMillis);
                     }
                     if (method.getName().equals("address") && storeNames.containsKey(id)) {
                         return storeNames.get(id);

@@ -205,6 +205,13 @@ final class Site implements RecordKeeper.Leader {
     }
 
     @Override
+    public void notReplacedAt(long millis) {
+        if (store.record().incarnation() != incarnation()) {
+            throw new AssertionError("A replaced leader was told that it may serve");
+        }
+    }
+
+    @Override
     public void recordStored(ClusterRecord record) {
         throw new AssertionError("Neither the ID nor the epoch ceiling changes within an incarnation");
     }

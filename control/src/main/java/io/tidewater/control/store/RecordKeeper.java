@@ -58,6 +58,9 @@ public final class RecordKeeper {
         /** Goes on from this record, with epochs above {@code epochFloor}. */
         void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
 
+        /** A read that began at this time has shown that no restore had replaced the leader's state. */
+        void notReplacedAt(long millis);
+
         /** The store has this record's epoch ceiling, ID and displaced runs. */
         void recordStored(ClusterRecord record);
 
@@ -130,9 +133,15 @@ public final class RecordKeeper {
         if (current == null || nowMillis >= checkAtMillis) {
             RecordStore.Stored read = records.read();
             checkAtMillis = nowMillis + around.times().checkMillis();
-            if (!read.equals(current)) {
+            boolean changed = !read.equals(current);
+            if (changed) {
                 stored = null;
                 reconcile(read);
+            }
+            if (stored != null) {
+                leader.notReplacedAt(nowMillis);
+            }
+            if (changed) {
                 return 0;
             }
         }
