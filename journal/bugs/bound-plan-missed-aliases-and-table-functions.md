@@ -15,3 +15,7 @@ A text that has been converted counts as shown no longer: that had made `SELECT 
 any other text, as the manual now says.
 
 **Tests.** New cases of `ParameterValuesTest.anOffsetHoldsWhereverTheTimeStands` and `aFractionHoldsWhereverItStands`, and new forms in `ParameterQueries`.
+
+**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfAnOffsetInComputedTextOrInAliasedConstantStructs`. Its second case came
+from the seed 50920 of the differential test. DuckDB folds two structs of parameters, their alias cannot stand for a subquery, and neither binds as a
+value alone. Making values of both together was considered, but would do the same to text that is only shown.

@@ -14,3 +14,5 @@ One row tells the types of a VALUES, and the plain path reads `from_hex`. A whol
 **Cost.** A bare `'\x0102'` is still DuckDB's where it infers no type for a parameter: in a row, a group's key, `coalesce` or `INSERT ... SELECT`.
 
 **Tests.** `PostgresCastsTest.aConstantMeansWhatItDoesInPostgres` and `bareBytesAreFoundInALongInsertAndBesideAnyParameter`.
+
+**Expected to fail**, for what is left: `PostgresCastsTest.expectedFailureOfBareBytesInARow`.

@@ -168,6 +168,16 @@ class ParameterValuesTest {
         assertThat(rows("SELECT min(g) FROM " + series + " s(g)", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
     }
 
+    /** Known issues: each should count one row. */
+    @Test
+    void expectedFailureOfAnOffsetInComputedTextOrInAliasedConstantStructs() {
+        for (String sql : List.of(
+                "SELECT count(*) FROM t WHERE ts = split_part($1, '|', 1)::TIMESTAMP AND $2 IS NOT NULL",
+                "SELECT count(*) FROM (SELECT greatest(({'v': $1}).v, ({'v': $2}).v) AS v, v AS w FROM t WHERE ts = w)")) {
+            assertThat(rows(sql, NOON_UTC, NOON_UTC)).as(sql).isEqualTo("[[0]]");
+        }
+    }
+
     @Test
     void textStaysTextBesideAFractionThatIsANumber() {
         for (String sql : List.of(

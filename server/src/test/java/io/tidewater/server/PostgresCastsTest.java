@@ -132,6 +132,12 @@ class PostgresCastsTest extends PostgresFixture {
         assertThat(withText("SELECT (?)::numeric", "0.00012")).containsExactly("0.00012");
     }
 
+    /** A known issue: it should be true, as it is outside a row. */
+    @Test
+    void expectedFailureOfBareBytesInARow() throws SQLException {
+        assertThat(run("SELECT (from_hex('0102'), 1) = ('\\x0102', 1)")).containsExactly("f");
+    }
+
     @Test
     void anIntervalHasPostgresText() throws SQLException {
         assertThat(run("SELECT INTERVAL '14 months 20 days'")).containsExactly("1 year 2 mons 20 days");
