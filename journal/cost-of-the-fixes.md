@@ -17,5 +17,15 @@ bench/measure halyard:10,halyard-burst:25 --warmup 10 --set node.real_time=false
 
 Every run held its rate, and no answer was wrong or unchecked. In the first pair the host was busy: the machine's cores waited 40 and 74 s for it, against 3 or 4 s later.
 
-So the burst takes about 12% more CPU for a row, and its raw aggregates' tail is about twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
+Two later commits were timed in the same way, on a host that was busy in most runs:
+
+| Measure, in the order of the runs | 0.3.0 | Shortly before `0d7372d5` | 0.3.0 | `032e8d61` |
+|---|---|---|---|---|
+| `halyard`, thousands of rows for each server CPU-second | 133, 179, 182 | 163, 160, 166 | 144, 167, 164 | 160, 149, 159 |
+| `halyard-burst`, the same | 409, 429, 443 | 400, 347, 375 | 395, 411, 402 | 350, 352, 402 |
+| Its write-to-answer p99, ms, against a limit of 100 | 127, 47, 41 | 59, 229, 112 | 90, 64, 79 | 172, 101, 44 |
+
+Again every run held its rate with no wrong answer. In the last column's first two runs the cores waited 84 and 52 s for the host, and in the third 2 s; beside it, 23 to 39 s.
+
+So the burst takes about 12% more CPU for a row at the median. It missed its limit for write-to-answer in five of nine runs, against one of nine. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
 is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.
