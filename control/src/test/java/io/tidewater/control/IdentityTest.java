@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.DefinitionsLease;
@@ -114,6 +116,26 @@ class IdentityTest extends ClusterFixture {
         nodes.start(VOTERS);
 
         nodes.awaitLeaders();
+    }
+
+    @Test
+    void expectedFailureOfAnUpgradeInAnOutageWhereNodesKnowOneStoreByDifferentNames() throws IOException {
+        VOTERS.forEach(id -> nodes.storeNames.put(id, "the proxy of " + id));
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        record MembershipOfRelease030(long clusterId, String storeAddress) {}
+        for (String id : VOTERS) {
+            CheckedFile.write(
+                    root.resolve(id + "/membership"),
+                    Records.toBytes(new MembershipOfRelease030(nodes.record().clusterId(), nodes.storeNames.get(id))));
+        }
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+
+        VOTERS.forEach(id -> nodes.awaitWaitingFor(id, "store is down"));
+        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
     }
 
     @Test

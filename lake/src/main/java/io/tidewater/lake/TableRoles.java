@@ -109,30 +109,39 @@ final class TableRoles implements AutoCloseable {
             }
         });
         state.tables().forEach((tableId, placement) -> {
-            if (placement.committer().equals(node.nodeId())) {
-                offices.computeIfAbsent(tableId, _ -> takeOffice(placement, state.incarnation()))
-                        .committer()
-                        .update(placement.definition());
-            }
             Attendance table = tables.computeIfAbsent(
                     tableId,
                     _ -> new Attendance(
                             new VersionTracker(tableId, node, services.catalog(), state, services.threads()),
                             new TableSealer(services, tableId, state.incarnation())));
+            if (placement.committer().equals(node.nodeId())) {
+                offices.computeIfAbsent(tableId, _ -> takeOffice(placement, state.incarnation(), table.follower()))
+                        .committer()
+                        .update(placement.definition());
+            }
             table.follower().update(state);
             table.sealer().wake();
         });
     }
 
-    private Office takeOffice(TablePlacement placement, long incarnation) {
+    private Office takeOffice(TablePlacement placement, long incarnation, VersionTracker follower) {
         long tableId = placement.definition().id();
         LakeSettings settings = services.settings();
         Garbage garbage = new Garbage(settings.graceMillis());
         Committer committer = new Committer(
                 placement.definition(),
                 incarnation,
-                new TableWriter(tableId, services.catalog(), settings, incarnation, placement.committerTerm()),
-                result -> garbage.add(result.retired(), result.version()),
+                new TableWriter(
+                        tableId,
+                        services.catalog(),
+                        settings,
+                        incarnation,
+                        placement.committerTerm(),
+                        follower.seen()::count),
+                result -> {
+                    garbage.add(result.retired(), result.version());
+                    follower.onCommit();
+                },
                 node,
                 settings,
                 services.threads());

@@ -41,6 +41,7 @@ public final class VersionTracker implements AutoCloseable {
     private final NodeContext node;
     private final NodeCatalog catalog;
     private final SavedVersion saved;
+    private final SeenRecords seen;
     private final VersionFile<History> history;
     private final Task task;
     private volatile Sources sources;
@@ -51,6 +52,7 @@ public final class VersionTracker implements AutoCloseable {
         this.node = node;
         this.catalog = catalog;
         this.saved = new SavedVersion(node.directory(), tableId);
+        this.seen = new SeenRecords(node.directory(), tableId, state.incarnation());
         this.history =
                 new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
         this.sources = sources(state, tableId, node.nodeId());
@@ -77,6 +79,15 @@ public final class VersionTracker implements AutoCloseable {
                                     ? known.newsSince(watch.knownVersion())
                                     : null);
                 });
+    }
+
+    public SeenRecords seen() {
+        return seen;
+    }
+
+    /** This node has committed a version, which no poll will bring. */
+    public void onCommit() {
+        task.wake();
     }
 
     public void update(ClusterState state) {
@@ -164,6 +175,7 @@ public final class VersionTracker implements AutoCloseable {
 
     /** Older versions let a query of recent time do without files, so they must outlive a restart too. */
     private synchronized void save(KnownVersion known, boolean now) {
+        seen.note(known.root());
         if (saved.save(known, now) && recalled) {
             history.write(catalog.history(tableId));
         }
@@ -172,6 +184,7 @@ public final class VersionTracker implements AutoCloseable {
     /** The table has been dropped. */
     public synchronized void forget() {
         saved.delete();
+        seen.delete();
         history.delete();
     }
 

@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
@@ -18,6 +19,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +48,24 @@ public final class TableWriter {
     private final LakeSettings settings;
     private final long incarnation;
     private final long term;
+    private final LongSupplier seenRecords;
 
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
 
     public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
+        this(tableId, catalog, settings, incarnation, term, () -> 0);
+    }
+
+    /** @param seenRecords it builds on no version with fewer records than this */
+    public TableWriter(
+            long tableId,
+            NodeCatalog catalog,
+            LakeSettings settings,
+            long incarnation,
+            long term,
+            LongSupplier seenRecords) {
+        this.seenRecords = seenRecords;
         this.tableId = tableId;
         this.catalog = catalog;
         this.store = catalog.store();
@@ -84,10 +99,20 @@ public final class TableWriter {
     /** Null if the table turned out to have moved on. */
     private @Nullable Result attempt(TableDefinition table, List<Change> changes, Deadline deadline) {
         boolean justRead = lastHead == null;
+        // Both are taken before the pointer is read, so that no commit in between makes it look old.
+        KnownVersion known = catalog.newest(tableId);
+        long leastRecords = seenRecords.getAsLong();
         TableStore.Head head = lastHead == null ? store.requireHead(tableId, deadline) : lastHead;
         lastHead = null;
         requireStanding(head.pointer());
         KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
+        if (justRead
+                && base != null
+                && (SeenRecords.countIn(base.root()) < leastRecords
+                        || (known != null
+                                && known.version() > head.pointer().commit().version()))) {
+            throw OldCopy.at(store.objects().address());
+        }
         if (base == null || base.version() != head.pointer().commit().version()) {
             Threads.backOff(RETRY_MILLIS);
             return null;

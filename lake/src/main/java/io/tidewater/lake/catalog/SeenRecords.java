@@ -1,0 +1,82 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.task.Trouble;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+
+/**
+ * The most records that this node has seen committed to one table in one incarnation, kept through restarts. Commits only
+ * add records, so a current version with fewer is from an old copy of the store. Calls block, and any thread may call.
+ */
+public final class SeenRecords {
+    private static final String FOLDER = "seen-records";
+    private static final int BYTES = 3 * Long.BYTES;
+    private static final long UNREAD = -1;
+
+    private final Path file;
+    private final long incarnation;
+    private volatile long count = UNREAD;
+    private boolean deleted;
+
+    public SeenRecords(Path nodeDirectory, long tableId, long incarnation) {
+        this.file = nodeDirectory.resolve(FOLDER).resolve(Long.toString(tableId));
+        this.incarnation = incarnation;
+    }
+
+    /** It may be too low, as after a loss of power, and never too high. */
+    public long count() {
+        return count == UNREAD ? load() : count;
+    }
+
+    public static long countIn(Root root) {
+        return Arrays.stream(root.recordNumbers()).sum();
+    }
+
+    /** Writes in place and without a sync. */
+    synchronized void note(Root root) {
+        long records = countIn(root);
+        if (deleted || records <= count()) {
+            return;
+        }
+        count = records;
+        ByteBuffer bytes =
+                ByteBuffer.allocate(BYTES).putLong(incarnation).putLong(records).putLong(~records);
+        try {
+            Files.createDirectories(file.getParent());
+            Files.write(file, bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            Trouble.report("Saving " + file, e);
+        }
+    }
+
+    synchronized void delete() {
+        deleted = true;
+        new VersionFile<>(file, Long.class).delete();
+    }
+
+    private synchronized long load() {
+        if (count == UNREAD) {
+            count = read();
+        }
+        return count;
+    }
+
+    private long read() {
+        try {
+            ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+            boolean isWhole = bytes.remaining() == BYTES && bytes.getLong(8) == ~bytes.getLong(16);
+            return isWhole && bytes.getLong(0) == incarnation ? bytes.getLong(8) : 0;
+        } catch (NoSuchFileException _) {
+            return 0;
+        } catch (IOException e) {
+            Trouble.report("Reading " + file, e);
+            return 0;
+        }
+    }
+}
