@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ final class CutChooser {
     private final Catalog catalog;
     private final Tables tables;
     private final FloorsInForce floors;
+    private final StartRecords starts;
     private final Isolation isolation;
     private final ScheduledExecutorService timer;
 
@@ -51,6 +53,7 @@ final class CutChooser {
             Catalog catalog,
             Tables tables,
             FloorsInForce floors,
+            StartRecords starts,
             Isolation isolation,
             ScheduledExecutorService timer) {
         this.fanout = fanout;
@@ -58,6 +61,7 @@ final class CutChooser {
         this.catalog = catalog;
         this.tables = tables;
         this.floors = floors;
+        this.starts = starts;
         this.isolation = isolation;
         this.timer = timer;
     }
@@ -169,6 +173,7 @@ final class CutChooser {
         long[] positions = new long[definition.partitionCount()];
         marks.forEach(mark -> positions[mark.partition()] = Math.max(positions[mark.partition()], mark.position()));
         Cut named = joinedCuts(definition, at);
+        Predicate<Token.Mark> isBeyond = mark -> mark.position() > positions[mark.partition()];
 
         long[] boundary = catalog.knownBoundary(definition.id());
         List<Token.Mark> doubted =
@@ -181,7 +186,10 @@ final class CutChooser {
                     if (!missing.isEmpty()) {
                         throw router.unreachable(definition.id(), missing);
                     }
-                    if (lower.stream().anyMatch(mark -> mark.position() > positions[mark.partition()])) {
+                    return starts.asRows(lower.stream().filter(isBeyond).toList(), after);
+                })
+                .thenCompose(rows -> {
+                    if (rows.stream().anyMatch(isBeyond)) {
                         throw new TidewaterException(
                                 ErrorCode.INVALID_REQUEST, "An 'after' or 'since' token lies beyond the 'at' cut");
                     }

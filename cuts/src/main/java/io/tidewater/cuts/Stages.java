@@ -70,7 +70,7 @@ public final class Stages implements Cuts {
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster);
         this.chooser = new CutChooser(
-                fanout, router, catalog, tables, floors, new Isolation(node.nodeId(), cluster, timer), timer);
+                fanout, router, catalog, tables, floors, starts, new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources, node.background(), timer);

@@ -73,16 +73,32 @@ final class StartRecords {
             CompletableFuture<T> first,
             Function<UnaryOperator<List<Token>>, CompletableFuture<T>> second) {
         return first.exceptionallyCompose(failure -> {
-            Map<Token.Mark, Long> lastRows = new HashMap<>();
-            if (TidewaterException.from(failure).code() == ErrorCode.POSITION_LOST) {
-                tokens.forEach(token -> lastRows.putAll(token.lastRows()));
-            }
+            Map<Token.Mark, Long> lastRows =
+                    TidewaterException.from(failure).code() == ErrorCode.POSITION_LOST ? lastRowsIn(tokens) : Map.of();
             return lastRows.isEmpty()
                     ? CompletableFuture.failedFuture(failure)
                     : second.apply(some -> some.stream()
                             .map(token -> token.withoutStarts(lastRows))
                             .toList());
         });
+    }
+
+    /**
+     * The marks with last rows in place of start records, since a cut that has those rows lacks nothing of them. Replicas are
+     * asked for what the tokens do not say. A start record stays if none of them knows.
+     */
+    CompletableFuture<List<Token.Mark>> asRows(List<Token.Mark> marks, List<Token> tokens) {
+        if (marks.isEmpty()) {
+            return CompletableFuture.completedFuture(marks);
+        }
+        return complete(new Token(marks, List.of()).withoutStarts(lastRowsIn(tokens)))
+                .thenApply(token -> token.withoutStarts(token.lastRows()).marks());
+    }
+
+    private static Map<Token.Mark, Long> lastRowsIn(List<Token> tokens) {
+        Map<Token.Mark, Long> lastRows = new HashMap<>();
+        tokens.forEach(token -> lastRows.putAll(token.lastRows()));
+        return lastRows;
     }
 
     CompletableFuture<Token> complete(Token bare) {

@@ -131,6 +131,29 @@ class CutChooserTest {
     }
 
     @Test
+    void aStartRecordIsBeyondACutOnlyIfItsLastRowIs(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
+            long start = Position.of(2, 0);
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {start}));
+            stale.context()
+                    .peers()
+                    .fanout()
+                    .serve(
+                            StageProtocol.LAST_ROWS,
+                            (_, _, _) -> CompletableFuture.completedFuture(List.of(Position.of(1, 7))));
+            Token bare = Token.of(1, 0, start);
+            Cut whole = new Cut(1, new long[] {Position.of(1, 7), 0}, 1, Floors.NONE);
+            Cut lacking = whole.withPositions(new long[] {Position.of(1, 6), 0});
+
+            for (Token after : List.of(bare, bare.withLastRows(List.of(Position.of(1, 7))))) {
+                assertThat(at(stale, List.of(after), Token.of(List.of(whole)))).isEqualTo(whole);
+                assertThatThrownBy(() -> at(stale, List.of(after), Token.of(List.of(lacking))))
+                        .hasMessageContaining("lies beyond");
+            }
+        }
+    }
+
+    @Test
     void aRowThatThisNodeHasSeenReplicatedCanStillBeLost(@TempDir Path directory) {
         try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
                 LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
@@ -170,8 +193,12 @@ class CutChooserTest {
     }
 
     private Cut at(LoopbackNode node, Token... tokens) {
+        return at(node, List.of(), tokens);
+    }
+
+    private Cut at(LoopbackNode node, List<Token> after, Token... tokens) {
         return chooserOn(node, new CompletableFuture<>())
-                .exact(table, List.of(), List.of(tokens), Deadline.afterMillis(60_000))
+                .exact(table, after, List.of(tokens), Deadline.afterMillis(60_000))
                 .join()
                 .cut();
     }
@@ -189,6 +216,7 @@ class CutChooserTest {
                 catalog,
                 new Tables(cluster),
                 new FloorsInForce(cluster, catalog),
+                new StartRecords(node.context().peers().fanout(), cluster),
                 new Isolation(node.context().nodeId(), cluster, timer),
                 timer);
     }

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.TokenSet;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import java.io.IOException;
@@ -24,6 +25,8 @@ class RestoredCutTest {
     private static InProcessCluster cluster;
     private static List<String> cuts;
     private static String cutOfLostRows;
+    /** It has a row in one partition, and stands at a start record in the others. */
+    private static String durableCut;
 
     @BeforeAll
     static void restore(@TempDir Path directory) throws IOException {
@@ -31,6 +34,9 @@ class RestoredCutTest {
         cluster.sql(0, "CREATE TABLE kept (id BIGINT) WITH (partitions = 3)");
         cluster.sql(0, "CREATE TABLE lost (id BIGINT) WITH (partitions = 1)");
         write("kept", "durable");
+        durableCut = cutOf(COUNT);
+        post("/v1/wait", Map.of("tokens", List.of(durableCut), "stage", "durable"))
+                .ok();
         cluster.setStoreFaults("{\"down\": true}");
         write("lost", "replicated");
         for (int node = 0; node < InProcessCluster.NODES; node++) {
@@ -67,6 +73,34 @@ class RestoredCutTest {
             assertThat(count(Map.of("since", List.of(cut), "follow", "replicated")))
                     .isEqualTo(2);
         }
+    }
+
+    @Test
+    void theCutOfAResultIsReadAgainFromTheSameStart() {
+        Token start = Token.parse(durableCut);
+        assertThat(start.starts()).isNotEmpty();
+        String result = post("/v1/sql", Map.of("sql", COUNT, "since", List.of(durableCut), "at", cuts))
+                .ok()
+                .get("cut")
+                .asText();
+
+        for (String from : List.of(durableCut, Token.of(start.cuts()).toString())) {
+            for (String end : List.of(result, cuts.getFirst())) {
+                assertThat(count(Map.of("since", List.of(from), "at", List.of(end))))
+                        .isZero();
+                assertThat(count(Map.of("after", List.of(from), "at", List.of(end))))
+                        .isEqualTo(1);
+            }
+        }
+    }
+
+    @Test
+    void aStartRecordWithRowsBeforeItThatTheCutLacksIsBeyondIt() {
+        Cut start = Token.parse(cuts.getFirst()).cuts().getFirst();
+        Token empty = Token.of(List.of(start.withPositions(new long[3])));
+
+        post("/v1/sql", Map.of("sql", COUNT, "since", List.of(cuts.getFirst()), "at", List.of(empty.toString())))
+                .error(400, "INVALID_REQUEST");
     }
 
     /** A known issue: this cut should be read too. Tokens of earlier releases are like it, and those that no replica completed. */
