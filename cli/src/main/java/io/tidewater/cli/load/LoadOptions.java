@@ -28,4 +28,14 @@ public record LoadOptions(
     boolean skips(String column) {
         return skippedColumns.stream().anyMatch(column::equalsIgnoreCase);
     }
+
+    /** The same, but without skipping these columns of a table. */
+    LoadOptions keeping(List<String> columns) {
+        List<String> skipped = skippedColumns.stream()
+                .filter(name -> columns.stream()
+                        .noneMatch(column -> column.equalsIgnoreCase(name) || ColumnNames.areAlike(column, name)))
+                .toList();
+        return new LoadOptions(
+                create, level, delimiter, encoding, headerLine, keepsEmptyRows, given, nullTexts, skipped);
+    }
 }

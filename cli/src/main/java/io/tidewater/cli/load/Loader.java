@@ -10,6 +10,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.WrittenBatch;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.log.ProducerState;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loader {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How many of a file's rows the batches of earlier runs stand for, and whether they hold just those. */
+    private record Earlier(long rows, boolean isSame) {}
 
     private final TidewaterClient client;
     private final String tableName;
@@ -167,25 +171,9 @@ public final class Loader {
     /** Returns how many rows were already there. */
     private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
         Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
-        long skipped = 0;
-        boolean lacksColumns = false;
-        Iterator<List<Row>> chunks = Chunks.of(records).iterator();
-        for (long sequence = 0; sequence < producer.nextSequence(); sequence++) {
-            if (!chunks.hasNext()) {
-                throw readOtherwise(file);
-            }
-            List<Row> chunk = chunks.next();
-            skipped += chunk.size();
-            if (sequence >= producer.nextSequence() - ProducerState.REMEMBERED_BATCHES) {
-                WrittenBatch written = Deadline.awaitWithoutLimit(table.recall(producer.id(), sequence));
-                boolean isSame = conversion.made(written, chunk, false);
-                if (!isSame && !conversion.made(written, chunk, true)) {
-                    throw readOtherwise(file);
-                }
-                lacksColumns |= !isSame;
-            }
-        }
-        if (lacksColumns && skipped < findings.rowCount()) {
+        Earlier earlier = compare(records, conversion, findings.rowCount(), table, producer);
+        long skipped = earlier.rows();
+        if (!earlier.isSame() && !wasReadWithLostColumns(file, skipped, findings.rowCount(), table, producer)) {
             throw readOtherwise(file);
         }
         AtomicLong sent = new AtomicLong(skipped);
@@ -196,6 +184,65 @@ public final class Loader {
         });
         requireUnchanged(file, sent.get() == findings.rowCount());
         return skipped;
+    }
+
+    /** Reads past as many chunks as earlier runs wrote batches. */
+    private static Earlier compare(
+            Records records, Conversion conversion, long rowCount, Table table, Producer producer) {
+        long rows = 0;
+        boolean isSame = true;
+        boolean lacksColumns = false;
+        Iterator<List<Row>> chunks = Chunks.of(records).iterator();
+        for (long sequence = 0; sequence < producer.nextSequence(); sequence++) {
+            if (!chunks.hasNext()) {
+                return new Earlier(rows, false);
+            }
+            List<Row> chunk = chunks.next();
+            rows += chunk.size();
+            if (isSame && sequence >= producer.nextSequence() - ProducerState.REMEMBERED_BATCHES) {
+                WrittenBatch written = Deadline.awaitWithoutLimit(table.recall(producer.id(), sequence));
+                if (!conversion.made(written, chunk, false)) {
+                    lacksColumns = true;
+                    isSame = conversion.made(written, chunk, true);
+                }
+            }
+        }
+        return new Earlier(rows, isSame && (!lacksColumns || rows == rowCount));
+    }
+
+    /** Whether earlier runs wrote these first rows of the file, with columns that have been dropped or renamed since. */
+    private boolean wasReadWithLostColumns(Path file, long rows, long rowCount, Table table, Producer producer) {
+        List<Schema> schemas = Deadline.awaitWithoutLimit(table.recall(producer.id(), producer.nextSequence() - 1))
+                .schemas();
+        for (int index = schemas.size() - 2; index >= 0; index--) {
+            if (lostColumns(schemas.get(index), schemas.get(index + 1)).isEmpty()) {
+                continue;
+            }
+            Schema before = new Schema(
+                    1, schemas.get(index).columns(), schemas.getLast().lastFieldId());
+            LoadOptions then = options.keeping(lostColumns(before, table.schema()));
+            try (Records surveyed = Records.open(file, then, before);
+                    Records compared = Records.open(file, then, before)) {
+                Survey.Findings found =
+                        Survey.of(surveyed, before, then, _ -> {}).findings(List.of());
+                Conversion conversion = new Conversion(before, found.readings(), then);
+                if (found.rowCount() == rowCount
+                        && compare(compared, conversion, rowCount, table, producer)
+                                .equals(new Earlier(rows, true))) {
+                    return true;
+                }
+            } catch (IOException | UncheckedIOException _) {
+                // No run can have loaded the file under this schema.
+            }
+        }
+        return false;
+    }
+
+    private static List<String> lostColumns(Schema before, Schema after) {
+        return before.columns().stream()
+                .map(Column::name)
+                .filter(name -> after.find(name).isEmpty())
+                .toList();
     }
 
     /** To go on from a count of batches would then double or skip rows. */

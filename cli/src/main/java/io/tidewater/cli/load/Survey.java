@@ -46,8 +46,19 @@ final class Survey {
     /** The survey, without a schema, of a file that will go into the same new table. */
     record Later(Path file, Survey survey) {}
 
-    /** {@code target} is null for a table that is yet to be made, and for a column that is left out. */
-    private record Source(String name, @Nullable Column target, List<Trial> trials) {}
+    /**
+     * @param target null for a table that is yet to be made, and for a column that is left out
+     * @param witnesses trials that only show how the file spells its other columns
+     */
+    private record Source(String name, @Nullable Column target, List<Trial> trials, List<Trial> witnesses) {
+        Source(String name, @Nullable Column target, List<Trial> trials) {
+            this(name, target, trials, List.of());
+        }
+
+        List<Trial> allTrials() {
+            return Stream.concat(trials.stream(), witnesses.stream()).toList();
+        }
+    }
 
     private final Records records;
     private final @Nullable Schema schema;
@@ -93,7 +104,7 @@ final class Survey {
                         allows(column, ColumnType.BIGINT)
                                 || allows(column, ColumnType.DOUBLE)
                                 || has(column, trial -> trial.type.kind() == ColumnType.Kind.DECIMAL);
-                    case DOUBLE -> allows(column, ColumnType.INTEGER);
+                    case REAL, DOUBLE -> has(column, Trial::isDeclaredWhole);
                     case TIMESTAMP, TIMESTAMPTZ ->
                         Stream.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ)
                                 .anyMatch(time -> allows(column, time));
@@ -152,7 +163,7 @@ final class Survey {
 
     private Convention conventionOf(Source source, Trial trial) throws IOException {
         Set<Convention> proven = sources.stream()
-                .flatMap(each -> each.trials().stream())
+                .flatMap(each -> each.allTrials().stream())
                 .filter(this::isPossible)
                 .flatMap(each -> each.provenConvention().stream())
                 .collect(Collectors.toSet());
@@ -173,13 +184,14 @@ final class Survey {
     private void append(Survey later) {
         rowCount += later.rowCount;
         for (int index = 0; index < later.sources.size(); index++) {
-            List<Trial> trials = later.sources.get(index).trials();
+            List<Trial> trials = later.sources.get(index).allTrials();
             if (index == sources.size()) {
                 sources.add(later.sources.get(index));
                 continue;
             }
+            List<Trial> own = sources.get(index).allTrials();
             for (int trial = 0; trial < trials.size(); trial++) {
-                sources.get(index).trials().get(trial).append(trials.get(trial));
+                own.get(trial).append(trials.get(trial));
             }
         }
     }
@@ -193,7 +205,8 @@ final class Survey {
                 sources.add(new Source(name, null, List.of()));
             } else if (schema != null) {
                 Column target = targetOf(name, schema, place);
-                sources.add(new Source(target.name(), target, List.of(new Trial(target.type(), false))));
+                sources.add(new Source(
+                        target.name(), target, List.of(new Trial(target.type(), false)), witnessesFor(target)));
             } else if (sources.stream().anyMatch(source -> source.name().equalsIgnoreCase(name))) {
                 throw new IOException("%s: two columns are named %s".formatted(place, name));
             } else {
@@ -207,6 +220,22 @@ final class Survey {
                                         .toList())));
             }
         }
+    }
+
+    /**
+     * A TEXT column proves what it would have as a new table's column. Its numbers may be lists or versions, so they
+     * count only where the column may be TEXT for another file's sake.
+     */
+    private List<Trial> witnessesFor(Column target) {
+        if (!target.type().equals(ColumnType.TEXT)
+                || records.declaredType(sources.size()).isPresent()) {
+            return List.of();
+        }
+        return GUESSES.stream()
+                .filter(type -> Convention.of(type).contains(Convention.DAY_FIRST)
+                        || (options.create() && Convention.of(type).contains(Convention.POINT)))
+                .map(type -> new Trial(type, true))
+                .toList();
     }
 
     private Column targetOf(String name, Schema table, String place) throws IOException {
@@ -246,6 +275,13 @@ final class Survey {
                 if (field != null && !Trial.isNull(field, row.form(index), trial.type, options)) {
                     trial.see(field, row, index);
                     noteValue(source, row);
+                }
+            }
+            for (Trial witness : source.witnesses()) {
+                if (field != null
+                        && !witness.isHopeless()
+                        && !Trial.isNull(field, row.form(index), witness.type, options)) {
+                    witness.see(field, row, index);
                 }
             }
         }

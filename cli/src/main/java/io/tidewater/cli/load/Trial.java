@@ -205,6 +205,11 @@ final class Trial {
         return failures.size() == conventions.size();
     }
 
+    /** Whether the file declares integers, which are refused rather than rounded. */
+    boolean isDeclaredWhole() {
+        return !guessing && type.fitsIn(ColumnType.BIGINT);
+    }
+
     boolean hasValues() {
         return hasValues;
     }

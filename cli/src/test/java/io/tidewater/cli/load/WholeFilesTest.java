@@ -209,11 +209,7 @@ class WholeFilesTest {
 
     @Test
     void aDeclaredTypeMustKeepTheValuesOfLaterFiles() throws IOException, SQLException {
-        String first = files.resolve("first.parquet").toString();
-        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = database.createStatement()) {
-            statement.execute("COPY (SELECT 10115 AS code, 1.5::REAL AS kwh) TO '%s'".formatted(first));
-        }
+        String first = parquet("first.parquet", "SELECT 10115 AS code, 1.5::REAL AS kwh");
 
         for (String later : List.of("code\n01067\n", "kwh\n1234567.891234\n")) {
             assertThat(cluster.command("load", "declared", first, write("later.csv", later), "--create")
@@ -223,6 +219,75 @@ class WholeFilesTest {
         assertThat(cluster.command("load", "declared", first, write("later.csv", "code\n7\n"), "--create")
                         .exitCode())
                 .isZero();
+    }
+
+    @Test
+    void laterParquetIntegersGoIntoADoubleUnlessItWouldRoundThem() throws IOException, SQLException {
+        String gaps = parquet("gaps.parquet", "SELECT 420::DOUBLE AS wh");
+        String small = parquet("small.parquet", "SELECT 421::BIGINT AS wh");
+        String large = parquet("large.parquet", "SELECT 9007199254740993 AS wh");
+
+        assertThat(cluster.command("load", "floats", gaps, write("l.csv", "wh\n9007199254740993\n"), "--create")
+                        .err())
+                .contains("could change the values of a later file");
+        assertThat(cluster.command("load", "floats", gaps, small, large, "--create")
+                        .err())
+                .contains("9007199254740993 does not fit in DOUBLE");
+        assertThat(rowsOf("FROM floats ORDER BY 1")).isEqualTo("[[420.0],[421.0]]");
+    }
+
+    @Test
+    void aColumnThatAnotherFileMakesTextStillProvesItsFilesSpelling() throws IOException {
+        String words = write("words.csv", "began,ended,kwh,peak\n2026-11-20,open,0.5,high\n");
+        String dots = write("dots.csv", "began,ended\n01.02.2027,12.31.2027\n");
+        String slashes = write("slashes.csv", "began\tended\tkwh\tpeak\n01/03/2027\t12/31/2027\t1,234\t2,5\n");
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(cluster.command("load", "proof_later", words, dots, slashes, "--create")
+                            .exitCode())
+                    .isZero();
+            assertThat(cluster.command("load", "proof_first", slashes, dots, words, "--create")
+                            .exitCode())
+                    .isZero();
+        }
+
+        for (String table : List.of("proof_later", "proof_first")) {
+            assertThat(rowsOf("SELECT began, kwh FROM %s ORDER BY 1".formatted(table)))
+                    .isEqualTo("[[\"2026-11-20\",0.5],[\"2027-01-02\",null],[\"2027-01-03\",1.234]]");
+        }
+    }
+
+    @Test
+    void aLoadedFileStaysLoadedWhenTheTableLosesItsColumns() throws IOException {
+        cluster.sql("CREATE TABLE slimmed (id INTEGER, note TEXT, kwh DOUBLE, site TEXT)");
+        Files.createDirectory(files.resolve("site=north"));
+        String old = write("site=north/old.csv", "id;note;kwh\n1;x;0,5\n;;\n");
+        String fresh = write("site=north/new.csv", "id;note;kwh\n2;y;1,5\n");
+        cluster.command("load", "slimmed", old);
+
+        cluster.sql("ALTER TABLE slimmed DROP COLUMN site");
+        assertThat(cluster.command("load", "slimmed", old).out()).contains("an earlier run had loaded 1");
+        cluster.sql("ALTER TABLE slimmed DROP COLUMN note");
+        cluster.sql("ALTER TABLE slimmed RENAME COLUMN kwh TO energy");
+        for (int run = 0; run < 2; run++) {
+            assertThat(cluster.command("load", "slimmed", old, fresh, "--skip", "note", "--skip", "kwh")
+                            .exitCode())
+                    .isZero();
+        }
+
+        assertThat(cluster.command("load", "slimmed", old, "--skip", "note", "--skip", "kwh", "--empty-rows", "keep")
+                        .err())
+                .contains("read it otherwise");
+        assertThat(rowsOf("FROM slimmed ORDER BY 1")).isEqualTo("[[1,0.5],[2,null]]");
+    }
+
+    private String parquet(String name, String select) throws SQLException {
+        String file = files.resolve(name).toString();
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("COPY (%s) TO '%s'".formatted(select, file));
+        }
+        return file;
     }
 
     private String write(String name, String content) throws IOException {
