@@ -116,6 +116,44 @@ def test_a_job_that_dies_after_writes_that_failed_in_part_doubles_nothing(client
     assert stored(client, table) == list(range(800))
 
 
+@pytest.mark.parametrize("bad", [190, 250, 399])
+def test_a_job_that_repeats_a_failed_write_and_the_next_doubles_neither(client, table, monkeypatch, bad):
+    client.query(f"CREATE TABLE {table}_strict (id BIGINT NOT NULL) WITH (partitions = 1)")
+    written = bad // 100 * 100
+
+    def job():
+        producer = client.producer(f"{table}_strict", "job")
+        with pytest.raises(TidewaterError, match="INVALID_ROW") as failure:
+            producer.write(as_arrow([None if number == bad else number for number in range(400)]))
+        assert (failure.value.outcome, failure.value.rows_written) == ("partly_written", written)
+        producer.write(as_arrow(range(1000, 1400)))
+
+    for part in (0, 1):
+        fail_once(monkeypatch, written // 100 + part, arrives=True)
+        with pytest.raises(TidewaterError, match="No answer"):
+            job()
+    job()
+
+    assert stored(client, f"{table}_strict") == [*range(written), *range(1000, 1400)]
+
+
+def test_expected_failure_of_a_repeated_write_that_fails_no_more(client, table, monkeypatch):
+    """A known issue: the rest of the first write replaces the bookmark, so the second's beginning is doubled."""
+    producer = client.producer(table, "job")
+    fail_once(monkeypatch, 2, False, TidewaterError("INVALID_ROW", "No", outcome="not_written"))
+    with pytest.raises(TidewaterError, match="INVALID_ROW"):
+        producer.write(as_arrow(range(400)))
+    fail_once(monkeypatch, 2, arrives=True)
+    with pytest.raises(TidewaterError, match="No answer"):
+        producer.write(as_arrow(range(1000, 1400)))
+
+    restarted = client.producer(table, "job")
+    restarted.write(as_arrow(range(400)))
+    restarted.write(as_arrow(range(1000, 1400)))
+
+    assert stored(client, table) == [*range(200), *range(1000, 1100), *range(200, 400), *range(1000, 1400)]
+
+
 def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypatch):
     fail_once(monkeypatch, 1, arrives=True)
     with pytest.raises(TidewaterError):

@@ -83,6 +83,18 @@ def test_an_index_that_differs_from_the_column_of_its_name_is_not_dropped(client
     assert (refusal.value.code, refusal.value.outcome) == ("INVALID_ROW", "not_written")
 
 
+@pytest.mark.parametrize(
+    ("ids", "dtype"), [([1, 2], "Int64"), ([1, None], "Int64"), ([1, 2], "string"), (["1", None], "string")]
+)
+def test_an_index_may_repeat_its_column_in_another_type(client, table, ids, dtype):
+    client.query(f"CREATE TABLE {table} (id {'TEXT' if dtype == 'string' else 'BIGINT'})")
+
+    client.producer(table).write(pandas.DataFrame({"id": ids}).set_index("id", drop=False).astype(dtype))
+
+    stored = client.query(f"SELECT id::BIGINT AS id FROM {table} ORDER BY 1 NULLS LAST").arrow["id"].to_pylist()
+    assert stored == [1, ids[1]]
+
+
 def test_whole_numbers_beside_a_null_keep_their_digits_in_pandas(client):
     frame = client.query("FROM (VALUES (8949020000012345671, 1), (NULL, 2)) AS t (icc, n) ORDER BY n").to_pandas()
 

@@ -66,6 +66,14 @@ def to_parameter(value: object) -> str:
     return to_json(value).decode()
 
 
+def _are_alike(one: "pandas.Index[Any]", other: "pandas.Index[Any]") -> bool:
+    """`equals` alone tells NumPy's types from pandas' own, and `astype` converts only a frame's columns."""
+    if one.equals(other):
+        return True
+    pairs = zip(one.dropna().tolist(), other.dropna().tolist(), strict=True)
+    return list(one.isna()) == list(other.isna()) and all(a == b or str(a) == str(b) for a, b in pairs)
+
+
 def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
     """The named levels of an index are columns, as after `groupby` or `set_index`. Others only label the rows."""
     named = []
@@ -74,7 +82,7 @@ def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
             continue
         if name not in frame.columns:
             named.append(name)
-        elif not frame.index.get_level_values(level).equals(frame[[name]].set_index(name).index):
+        elif not _are_alike(frame.index.get_level_values(level), frame[[name]].set_index(name).index):
             message = f"The index and the column named {name} differ; rename one, or use reset_index(drop=True)"
             raise TidewaterError("INVALID_ROW", message, outcome="not_written")
     return frame.reset_index(level=named) if named else frame

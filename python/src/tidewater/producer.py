@@ -67,9 +67,14 @@ class _Split:
     def called_again(self) -> "_Split":
         return replace(self, calls=tuple(sorted({*self.calls, self.bounds[-1]}))[-_REMEMBERED_CALLS:])
 
-    def beginning_at(self, row: int) -> "_Split":
-        bounds = tuple(bound - row for bound in self.bounds if bound >= row)
-        return replace(self, bounds=bounds, calls=tuple(call - row for call in self.calls if call > row))
+    def spans(self, first: int) -> list[tuple[int, int]]:
+        """The rows from `first` on that one repeated call may stand for and that can be compared, latest end first."""
+        ends = [end for end in (self.bounds[-1], *reversed(self.calls)) if end > self.bounds[0]]
+        return [(start, end) for end in ends for start in (0, *self.calls) if first <= start < end]
+
+    def between(self, start: int, end: int) -> "_Split":
+        sequence = self.sequence - sum(bound > end for bound in self.bounds)
+        return _Split(sequence, self.writes, tuple(bound - start for bound in self.bounds if start <= bound <= end))
 
     def __str__(self) -> str:
         parts = "-".join(map(str, ("split", self.sequence, self.writes, *self.bounds)))
@@ -86,6 +91,18 @@ class _Write:
     rows_written: int = 0
     #: The batch of the next part, while it is on its way or its outcome is unknown.
     uncertain: _Batch | None = None
+
+    def halve(self) -> None:
+        part = self.parts[-1]
+        self.parts[-1:] = [part[len(part) // 2 :], part[: len(part) // 2]]
+
+    def skip(self, rows: int) -> None:
+        """Cuts as the earlier process did, so that a part that was refused then is refused before any is written."""
+        while self.rows_written < rows:
+            if self.rows_written + len(self.parts[-1]) > rows:
+                self.halve()
+            else:
+                self.rows_written += len(self.parts.pop())
 
 
 class Producer:
@@ -120,8 +137,10 @@ class Producer:
         self.next_sequence: int = status["next_sequence"] - self._extra_batches
         #: The write of which only a beginning is there.
         self._unfinished = split if split and split.writes == self.next_sequence else None
-        #: The same, if an earlier process left it and no error has told this one's caller where to go on.
+        #: The same, if an earlier process left it and this one has written nothing yet.
         self._inherited = self._unfinished
+        #: How many of its rows this process's calls have repeated.
+        self._repeated = 0
 
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
@@ -133,14 +152,18 @@ class Producer:
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
         whole = to_sequence(rows)
-        skipped = 0
-        if self._inherited:
-            beginnings = map(self._inherited.beginning_at, (0, *self._inherited.calls))
-            self._unfinished = next((split for split in beginnings if self._begins_with(whole, split)), None)
-            skipped = self._unfinished.bounds[-1] if self._unfinished else 0
+        write = _Write(level, [whole])
+        if (split := self._inherited) and (spans := split.spans(self._repeated)):
+            self._unfinished = None
+            for start, end in spans:
+                if self._begins_with(whole, split.between(start, end)):
+                    self._unfinished = split if end == split.bounds[-1] else split.called_again()
+                    self._repeated = end
+                    write.skip(end - start)
+                    break
         elif self._unfinished:
             self._unfinished = self._unfinished.called_again()
-        return self._finish(_Write(level, [whole[skipped:]], skipped))
+        return self._finish(write)
 
     def settle(self) -> Ack | None:
         """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if no row is there.
@@ -213,14 +236,14 @@ class Producer:
             try:
                 ack = self._write_part(write)
             except TidewaterError as error:
-                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(part := write.parts[-1]) > 1:
-                    write.parts[-1:] = [part[len(part) // 2 :], part[: len(part) // 2]]
+                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(write.parts[-1]) > 1:
+                    write.halve()
                     continue
                 error.rows_written = write.rows_written
                 if not write.uncertain:
                     self._write = None
                     if write.parts and write.rows_written:
-                        error.outcome, self._inherited = "partly_written", None
+                        error.outcome = "partly_written"
                     elif write.parts:
                         error.outcome = "not_written"
                 raise
