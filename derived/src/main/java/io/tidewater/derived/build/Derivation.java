@@ -184,7 +184,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private long mark() {
         if (state.isLoaded()) {
-            marks.add(parts.hotTier().ledPositions(id.tableId()));
+            long[] replicated = parts.hotTier().ledPositions(id.tableId());
+            if (state.noteBatchEnds(replicated)) {
+                onAdvance.run();
+            }
+            marks.add(replicated);
             following.wake();
         }
         return Task.SLEEP;
@@ -289,7 +293,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     public DerivedStages.Progress progress() {
-        long[] positions = state.reached();
+        long[] positions = state.watermark();
         long[] replicated = parts.hotTier().ledPositions(id.tableId());
         for (int partition = 0; partition < Math.min(positions.length, replicated.length); partition++) {
             if (replicated[partition] >= 0) {

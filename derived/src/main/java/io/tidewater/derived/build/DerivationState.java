@@ -36,6 +36,8 @@ public final class DerivationState {
     /** The furthest that all rows have ever been covered. Reads stay exact while lost pieces are made again. */
     private final long[] reached;
 
+    private final WholeBatches whole;
+
     /** By partition, the last epoch that is known to have all the chain's rows. See {@link Prover}. */
     private final int[] provenEpochs;
 
@@ -54,7 +56,7 @@ public final class DerivationState {
     private List<Loan> loans = List.of();
 
     /**
-     * @param reachedBefore the progress of the stage that this one rebuilds, or zeros
+     * @param reachedBefore the watermark of the stage that this one rebuilds, or zeros
      * @param closer closes pieces, which takes the disk, for callers that must not wait
      */
     DerivationState(String self, long[] reachedBefore, Executor closer) {
@@ -62,6 +64,7 @@ public final class DerivationState {
         this.closer = closer;
         this.manifest = Manifest.empty(reachedBefore.length);
         this.reached = reachedBefore.clone();
+        this.whole = new WholeBatches(reachedBefore);
         this.led = new LedPartitions(reachedBefore.length, self);
         this.passed = everywhere(-1);
         this.provenEpochs = new int[reachedBefore.length];
@@ -76,8 +79,20 @@ public final class DerivationState {
         return loaded;
     }
 
-    public synchronized long[] reached() {
+    /** It may lie inside a batch, so it is not for clients. */
+    synchronized long[] reached() {
         return reached.clone();
+    }
+
+    /** See {@link WholeBatches}. */
+    public synchronized long[] watermark() {
+        return whole.positions();
+    }
+
+    /** Takes replicated positions, and returns whether the watermark has risen. */
+    synchronized boolean noteBatchEnds(long[] replicated) {
+        whole.noteEnds(replicated);
+        return whole.advanceTo(reached);
     }
 
     /** The pieces may be closed at any moment: to read them, see {@link #retain}. */
@@ -332,6 +347,7 @@ public final class DerivationState {
                 reached[partition] = Math.max(reached[partition], vacant.after(range));
             }
         }
+        whole.advanceTo(reached);
         PositionRanges lent = foreign(chain.held());
         loans = lent.isEmpty()
                 ? borrowed

@@ -8,8 +8,8 @@ public interface DerivedStages {
     /**
      * How far one view or index has got.
      *
-     * @param positions by partition: all rows up to it are in pieces. Only those of partitions that this node leads are
-     *     used. While it leads one, the figure never falls and never passes the replicated position
+     * @param positions by partition: all rows up to it are in pieces, and it lies inside no batch. Only those of partitions
+     *     that this node leads are used. While it leads one, the figure never falls and never passes the replicated position
      * @param reason why it is slow, such as a backfill's progress or its last failure; empty when all is well
      */
     record Progress(long[] positions, String reason) {}
