@@ -74,7 +74,7 @@ public final class LakePart implements AutoCloseable {
                 new PeerPlanners(node, cluster),
                 new Incarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
-        this.sealWriter = new SealWriter(node, parquet, uploader);
+        this.sealWriter = new SealWriter(node, parquet, cache, uploader);
         Clocks.serve(node.peers());
         this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, threads, sealWriter::isBehind);
         this.roles = new TableRoles(

@@ -24,6 +24,17 @@ class FailingDiskTest {
     }
 
     @Test
+    void aSealGetsTheRoomThatTheCacheHasTaken(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            FakeFiles files = cluster.node(0).files();
+            files.freeBytes = 300_000;
+            files.cachedBytes.set(files.freeBytes);
+            cluster.writeDurably(0, 1);
+            cluster.assertAllDurable();
+        }
+    }
+
+    @Test
     void aSealOrMergeThatTheDiskDamagesIsMadeAgain(@TempDir Path directory) {
         try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
             FakeFiles files = cluster.node(0).files();

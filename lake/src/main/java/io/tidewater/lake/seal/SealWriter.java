@@ -9,6 +9,7 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -51,6 +52,7 @@ public final class SealWriter implements AutoCloseable {
     private final Semaphore places;
     private final long maxRecords;
     private final ParquetFiles parquet;
+    private final FileCache cache;
     private final Uploader uploader;
     private final UploadTurns turns = new UploadTurns(Threads::nowMillis);
     private final Threads encoders;
@@ -58,8 +60,9 @@ public final class SealWriter implements AutoCloseable {
     private final LongAdder rows;
     private final LongAdder bytes;
 
-    public SealWriter(NodeContext node, ParquetFiles parquet, Uploader uploader) {
+    public SealWriter(NodeContext node, ParquetFiles parquet, FileCache cache, Uploader uploader) {
         this.parquet = parquet;
+        this.cache = cache;
         this.uploader = uploader;
         int encoderCount = Math.clamp(node.cores() / 2, 2, 4);
         this.encoders = Threads.platform("lake-seal", encoderCount);
@@ -91,12 +94,24 @@ public final class SealWriter implements AutoCloseable {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
         CompletableFuture<Optional<ParquetFiles.Written>> encoded = rowCount == 0
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : encoders.supply(() -> Optional.of(counted(parquet.seal(table, hot), rowCount)));
+                : encoders.supply(() -> Optional.of(counted(seal(table, hot), rowCount)));
         return encoded.whenComplete((_, _) -> {
             try (place) {
                 hot.close();
             }
         });
+    }
+
+    /** The cache may have taken the room that the log left for this. A later try could find it taken again. */
+    private ParquetFiles.Written seal(TableDefinition table, HotRows hot) {
+        try {
+            return parquet.seal(table, hot);
+        } catch (RuntimeException e) {
+            if (!cache.giveWay()) {
+                throw e;
+            }
+            return parquet.seal(table, hot);
+        }
     }
 
     private static ParquetFiles.Written counted(ParquetFiles.Written written, long rowCount) {

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     /** No larger file fits on the disk. */
     public volatile long freeBytes = Long.MAX_VALUE;
+
+    /** The part of {@link #freeBytes} that the cache holds until it is asked to give way. */
+    public final AtomicLong cachedBytes = new AtomicLong();
 
     /** No larger file can be opened. */
     public volatile long capacityBytes = Long.MAX_VALUE;
@@ -151,6 +155,11 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     }
 
     @Override
+    public boolean giveWay() {
+        return cachedBytes.getAndSet(0) > 0;
+    }
+
+    @Override
     public void forget(String key, long sizeBytes) {
         forgotten.add(key);
     }
@@ -164,7 +173,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     private Written write(List<Row> rows, @Nullable Integer day) {
         byte[] bytes = Row.toBytes(rows);
-        if (diskFull || bytes.length > freeBytes) {
+        if (diskFull || bytes.length > freeBytes - cachedBytes.get()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "No space left on device");
         }
         List<ColumnBounds> bounds = new ArrayList<>(boundsOf(rows));

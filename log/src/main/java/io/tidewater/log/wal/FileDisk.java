@@ -85,8 +85,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         return found;
     }
 
+    /** One at a time, or the log's thread and a chore would both count on the same free bytes. */
     @Override
-    public @Nullable SegmentFile allocate(int sizeBytes) {
+    public synchronized @Nullable SegmentFile allocate(int sizeBytes) {
         Path path = folder.resolve(UUID.randomUUID() + ".wal");
         try {
             // Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record.

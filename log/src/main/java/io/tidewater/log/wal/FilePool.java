@@ -104,6 +104,7 @@ final class FilePool {
             return;
         }
         allocating = true;
+        refused = false;
         List<SegmentFile> made = new ArrayList<>();
         disk.chore(
                 () -> Stream.generate(() -> disk.allocate(fileBytes))
@@ -112,7 +113,8 @@ final class FilePool {
                         .forEach(made::add),
                 () -> {
                     allocating = false;
-                    refused = made.size() < wanted;
+                    // The log's thread may have been refused since these were made.
+                    refused |= made.size() < wanted;
                     made.forEach(this::add);
                 });
     }

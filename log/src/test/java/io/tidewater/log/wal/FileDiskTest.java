@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,53 @@ class FileDiskTest {
             assertThat(Stream.generate(() -> disk.allocate(10_000)).limit(20).takeWhile(Objects::nonNull))
                     .hasSize(4);
             assertThat(disk.isFullOrHung()).isTrue();
+        }
+    }
+
+    @Test
+    void twoThreadsDoNotCountOnTheSameRoom(@TempDir Path folder) throws InterruptedException {
+        AtomicReference<Thread> rival = new AtomicReference<>();
+        LongSupplier freeBytes = () -> {
+            long bytes = 25_000
+                    - Stream.of(folder.toFile().listFiles())
+                            .mapToLong(File::length)
+                            .sum();
+            Thread other = rival.getAndSet(null);
+            if (other != null) {
+                other.start();
+                while (other.isAlive() && other.getState() != Thread.State.BLOCKED) {
+                    Thread.onSpinWait();
+                }
+            }
+            return bytes;
+        };
+        try (FileDisk disk = new FileDisk(folder, Runnable::run, freeBytes)) {
+            Thread chore = new Thread(() -> disk.allocate(10_000));
+            rival.set(chore);
+            disk.allocate(10_000);
+            chore.join();
+            assertThat(folder.toFile().listFiles()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRefusalThatOvertakesAChoresAnswerStillClearsByItself(@TempDir Path folder) throws InterruptedException {
+        AtomicLong freeBytes = new AtomicLong(1 << 20);
+        BlockingQueue<Runnable> logThread = new LinkedBlockingQueue<>();
+        try (FileDisk disk = new FileDisk(folder, logThread::add, freeBytes::get)) {
+            FilePool pool = new FilePool(disk, 10_000);
+            pool.take(1);
+            pool.take(1);
+            Runnable filesAreMade = logThread.take();
+            freeBytes.set(0);
+            assertThat(pool.hasSpare()).isFalse();
+            filesAreMade.run();
+
+            freeBytes.set(1 << 20);
+            pool.tick(0);
+            disk.chore(() -> {}, () -> {});
+            logThread.take().run();
+            assertThat(disk.isFullOrHung()).isFalse();
         }
     }
 

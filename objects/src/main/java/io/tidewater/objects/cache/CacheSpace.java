@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -186,16 +187,29 @@ final class CacheSpace {
 
     /** Gives disk back when others have filled it. */
     void trim() {
+        shrink(this::limitBytes);
+    }
+
+    /** Gives back what {@link #limitBytes} keeps for queries too. Returns whether anything was evicted. */
+    boolean giveWay() {
+        LongUnaryOperator limit = freeBytes -> Math.max(0, usedBytes + freeBytes - minFreeBytes);
+        // The second round takes what the first made idle holders let go of.
+        return shrink(limit) + shrink(limit) > 0;
+    }
+
+    /** Returns how many objects were evicted. The limit is worked out under the lock, from the disk's free bytes. */
+    private int shrink(LongUnaryOperator limit) {
         long freeBytes = freeDiskBytes.getAsLong();
         List<Slot> evicted = new ArrayList<>();
         boolean fits;
         synchronized (this) {
-            fits = evictDownTo(limitBytes(freeBytes), evicted);
+            fits = evictDownTo(limit.applyAsLong(freeBytes), evicted);
         }
         evicted.forEach(CacheSpace::delete);
         if (!fits) {
             idleHolders.forEach(Runnable::run);
         }
+        return evicted.size();
     }
 
     long maxBytes() {

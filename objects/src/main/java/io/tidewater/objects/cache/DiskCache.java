@@ -216,6 +216,12 @@ public final class DiskCache implements FileCache, AutoCloseable {
         }
     }
 
+    /** In an outage the seal could not be uploaded, and the copies could not be fetched again. */
+    @Override
+    public boolean giveWay() {
+        return !shared.store().isKnownDown() && shared.space().giveWay();
+    }
+
     @Override
     public void whenFull(Runnable letGo) {
         shared.space().whenFull(letGo);

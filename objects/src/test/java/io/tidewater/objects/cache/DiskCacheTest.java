@@ -185,6 +185,25 @@ class DiskCacheTest {
     }
 
     @Test
+    void onAFullDiskAllButFilesInUseGiveWayToASeal() throws IOException {
+        start("64MiB");
+        byte[] used = object("used", MIB);
+        read("idle", object("idle", MIB));
+        object("kept", MIB);
+        cache.whenFull(cache.open("kept", MIB, soon())::close);
+        try (Lease lease = cache.open("used", MIB, soon())) {
+            assertThat(cache.giveWay()).as("while the disk has room").isFalse();
+            assertThat(bytesOnDisk()).isGreaterThanOrEqualTo(3 * MIB);
+
+            freeDiskBytes.set(0);
+            assertThat(cache.giveWay()).isTrue();
+            assertThat(bytesOnDisk()).isLessThan(2 * MIB);
+            assertThat(lease.path()).hasBinaryContent(used);
+            assertThat(cache.giveWay()).isFalse();
+        }
+    }
+
+    @Test
     void readsThatFailInAnOutageEvictNothing() throws IOException {
         start("1MiB");
         byte[] recent = object("recent", MIB);

@@ -49,6 +49,14 @@ public interface FileCache {
     /** Says that an object is unlikely to be read again, so its copy can go once no lease holds it. */
     default void forget(String key, long sizeBytes) {}
 
+    /**
+     * For a seal that has failed: gives up the copies that the cache keeps although its disk is short of room, unless they are in
+     * use. Returns whether there were any.
+     */
+    default boolean giveWay() {
+        return false;
+    }
+
     /** For those who keep leases between reads: {@code letGo} must close the idle ones. It runs when leases fill the cache. */
     default void whenFull(Runnable letGo) {}
 
