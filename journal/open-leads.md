@@ -5,6 +5,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Part | Lead | From |
 |---|---|---|
 | Store | A node that runs while its voters move to a copy of the store stops only after a few requests. If its old store is down it stays a member, and may commit there later | Reading |
+| Store | After a restart, DDL can enter a definition in an old copy of the store | Reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place. Backup and restore mends it | Reading |
 | Store | The cluster record, the pointers and views' manifests have no checksum. `restore` does not look inside the data files of a backup by 0.3.0 | Reading |
 | Values | Whole numbers in CSV or JSON text go into REAL or DOUBLE as the nearest value. Parquet's floats go into DOUBLE by their spelling below 2^24, and exactly above | Seen once |
@@ -15,6 +16,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Controller | A moved voter that wins an election in a store outage stops the controller, and does not give way | Reading |
 | Controller | A fresh cluster of three has a few times not served within 60 s, on an overloaded machine that kept no logs. Ports may have clashed. In 79 further starts the slowest took 11 s | Seen, not repeated |
 | Log | With a stuck partition, a node's folder grew to four times `hot.max_bytes`. A recovery's fetch does not dial again if its stream dies in silence just after the fence | Seen once; reading |
+| Disks | Running queries and a merge's scratch files can take the room that a seal needs. A partition that could not seal on a full disk was not moved | Reading; seen once |
 | Links | An idle detour keeps its relay, so the next call can wait for a frozen node although the direct link is whole. Mirrors take no detours, and view reads then took up to 5.7 s | Reading; seen once |
 | Backup | One table's missing file fails the backup of all. After a move of the store, a damaged manifest stops that table's commits | Reading |
 | Tokens | A cut from one restored backup gets `INVALID_TOKEN` in another, although no column changed | Seen once |

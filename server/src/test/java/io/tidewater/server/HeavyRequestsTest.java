@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -172,11 +173,17 @@ class HeavyRequestsTest {
         try (Connection connection = DriverManager.getConnection(url)) {
             connection.setAutoCommit(false);
 
-            // With its nulls it would take 14 GB.
-            assertThat(PostgresFixture.failure(() -> PostgresFixture.run(
-                                    connection, "INSERT INTO wide (flag) SELECT true FROM few a, few b"))
-                            .getMessage())
-                    .contains("commit more often");
+            // Beside a row that has every column, its nulls would take 14 GB.
+            String tall = "INSERT INTO wide (flag) SELECT true FROM few a, few b";
+            String full = "INSERT INTO wide VALUES (true%s)"
+                    .formatted(", '%s'".formatted(new UUID(1, 1)).repeat(900));
+            for (List<String> order : List.of(List.of(full, tall), List.of(tall, full))) {
+                PostgresFixture.run(connection, order.getFirst());
+                assertThat(PostgresFixture.failure(() -> PostgresFixture.run(connection, order.getLast()))
+                                .getMessage())
+                        .contains("commit more often");
+                connection.rollback();
+            }
         }
     }
 
