@@ -20,7 +20,9 @@ public final class BatchBuilder {
     private final List<ColumnBuilder> columns;
     private final long maxBytes;
     private final LongConsumer heap;
-    private int stamp = ColumnBatch.NO_STAMP;
+    /** 0 if the batches have no stamp. */
+    private int schemaVersion;
+
     private long capacityBytes;
 
     public BatchBuilder(List<Column> columns) {
@@ -30,7 +32,7 @@ public final class BatchBuilder {
     /** Its batches have the schema's {@linkplain ColumnBatch#stampOf stamp}. */
     public BatchBuilder(Schema schema) {
         this(schema.columns());
-        stamp = ColumnBatch.stampOf(schema.version());
+        schemaVersion = schema.version();
     }
 
     private BatchBuilder(List<Column> columns, long maxBytes, LongConsumer heap) {
@@ -69,7 +71,7 @@ public final class BatchBuilder {
     }
 
     public long sizeBytes() {
-        return sizeBytes(columns);
+        return sizeBytes(columns) + ColumnBatch.trailerBytes(schemaVersion);
     }
 
     /** Adds one value for each column, or fails with {@link ErrorCode#INVALID_ROW} and adds nothing. */
@@ -129,7 +131,7 @@ public final class BatchBuilder {
         byte[] out = new byte[Math.toIntExact(sizeBytes)];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
         header.put((byte) ColumnBatch.VERSION)
-                .put((byte) stamp)
+                .put((byte) ColumnBatch.NO_STAMP)
                 .putShort((short) kept.size())
                 .putInt(rows);
         int offset = (int) firstBodyOffset(kept.size());
@@ -145,7 +147,8 @@ public final class BatchBuilder {
             offset += (int) column.bodyBytes();
         }
         truncate(0);
-        return ColumnBatch.of(out);
+        ColumnBatch batch = ColumnBatch.of(out);
+        return schemaVersion == 0 ? batch : batch.stamped(schemaVersion);
     }
 
     private void allow(long addedBytes, long oldCapacity, long newCapacity) {

@@ -105,7 +105,7 @@ public final class BatchCheck {
         }
     }
 
-    private static long endOffset(ColumnVector vector) {
+    static long endOffset(ColumnVector vector) {
         if (vector.type().widthBytes() > 0) {
             return vector.valuesOffset()
                     + (long) vector.rowCount() * vector.type().widthBytes();

@@ -100,6 +100,33 @@ public final class ColumnBatch {
         return version == 1 ? LAST_STAMP : Math.min(version - 1, LAST_STAMP);
     }
 
+    /** The stamp has one byte, so a version beyond 255 also follows the columns, where only the checksum reads it. */
+    static int trailerBytes(int version) {
+        return version > LAST_STAMP ? Long.BYTES : 0;
+    }
+
+    /** These rows as made under a version of the schema. It {@linkplain #stamp stamps} this batch, which must have no trailer. */
+    public ColumnBatch stamped(int version) {
+        stamp(stampOf(version));
+        if (trailerBytes(version) == 0) {
+            return this;
+        }
+        MemorySegment longer =
+                MemorySegment.ofArray(new byte[sizeBytes() + Long.BYTES]).copyFrom(bytes);
+        longer.set(LONG, sizeBytes(), version);
+        return new ColumnBatch(longer);
+    }
+
+    /** A copy without what {@link #stamped} has added. */
+    public ColumnBatch unstamped() {
+        long end = columnCount() == 0 ? HEADER_BYTES : BatchCheck.endOffset(column(columnCount() - 1));
+        // A column's padding is shorter than a trailer.
+        long size = sizeBytes() - end >= Long.BYTES ? sizeBytes() - Long.BYTES : sizeBytes();
+        ColumnBatch copy = of(bytes.asSlice(0, size).toArray(ValueLayout.JAVA_BYTE));
+        copy.stamp(NO_STAMP);
+        return copy;
+    }
+
     /** Sets a byte that only the checksum reads. It is for the maker of a batch, before anyone else has seen it. */
     public void stamp(int value) {
         bytes.set(ValueLayout.JAVA_BYTE, 1, (byte) value);

@@ -6,7 +6,6 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
-import java.lang.foreign.MemorySegment;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -27,13 +26,13 @@ public final class NamedRows {
     }
 
     public ColumnBatch under(Schema schema) {
-        return stamped(decoder.apply(schema), schema.version());
+        return decoder.apply(schema).stamped(schema.version());
     }
 
     /**
      * Whether these are the original's rows, under one version of the schema. Under the latest, the original may have been
-     * written with any: its sender may have followed a rename. Earlier releases left some batches without a stamp. They
-     * and native clients give all versions beyond the stamps the last.
+     * written with any: its sender may have followed a rename. Earlier releases left some batches without a stamp, and
+     * gave all versions beyond the stamps the last.
      */
     public boolean repeat(Original original, TableDefinition table, int version) {
         ColumnBatch batch;
@@ -51,24 +50,12 @@ public final class NamedRows {
         IntStream writtenUnder = version == table.schema().version()
                 ? table.schemas().reversed().stream().mapToInt(Schema::version)
                 : IntStream.of(version);
-        if (writtenUnder.anyMatch(under -> stamped(batch, under).checksum() == original.checksum())) {
+        if (writtenUnder.anyMatch(under -> batch.stamped(under).checksum() == original.checksum())) {
             return true;
         }
         return IntStream.of(ColumnBatch.NO_STAMP, ColumnBatch.stampOf(version)).anyMatch(stamp -> {
             batch.stamp(stamp);
             return batch.checksum() == original.checksum();
         });
-    }
-
-    /** The stamp has one byte, so a version beyond 255 also follows the columns, where nothing reads it. */
-    private static ColumnBatch stamped(ColumnBatch batch, int version) {
-        batch.stamp(ColumnBatch.stampOf(version));
-        if (version <= ColumnBatch.LAST_STAMP) {
-            return batch;
-        }
-        MemorySegment longer =
-                MemorySegment.ofArray(new byte[batch.sizeBytes() + Long.BYTES]).copyFrom(batch.bytes());
-        longer.set(ColumnBatch.LONG, batch.sizeBytes(), version);
-        return new ColumnBatch(longer);
     }
 }

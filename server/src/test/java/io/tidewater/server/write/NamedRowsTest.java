@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -55,8 +56,39 @@ class NamedRowsTest {
     }
 
     @Test
-    void otherRowsAreNoRetryOfAJavaClientsBatch() {
-        TableDefinition table = swappedAt(2);
+    void aJavaClientsBatchIsRecalledUnderAnyVersion() {
+        Map<ColumnType, List<Object>> samples = Map.of(
+                ColumnType.BIGINT, List.of(256L, 32_000_000L),
+                ColumnType.TEXT, List.of("", "eight ch", "odd"),
+                ColumnType.BOOLEAN, List.of(true, false));
+        for (ColumnType type : samples.keySet()) {
+            List<Column> columns = List.of(new Column(FIELD, "a", type, true));
+            List<Schema> schemas = IntStream.of(1, 2, 256, 32_000_000)
+                    .mapToObj(version -> new Schema(version, columns, FIELD))
+                    .toList();
+            List<Object> values = samples.getOrDefault(type, List.of());
+            for (Schema first : schemas) {
+                BatchBuilder builder = new BatchBuilder(first).addRow(values.getFirst());
+                long sizeBytes = builder.sizeBytes();
+                ColumnBatch batch = builder.buildForWrite();
+                BatchCheck.verify(batch, first);
+                assertThat(batch.sizeBytes()).isEqualTo(sizeBytes);
+                WrittenBatch written = new WrittenBatch(1, batch.checksum(), schemas);
+                for (Schema second : schemas) {
+                    for (Object value : values) {
+                        assertThat(written.matches(
+                                        new BatchBuilder(second).addRow(value).buildForWrite()))
+                                .isEqualTo(value.equals(values.getFirst()));
+                    }
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 255, 256, 257, 600})
+    void otherRowsAreNoRetryOfAJavaClientsBatch(int latest) {
+        TableDefinition table = swappedAt(latest);
         ColumnBatch batch = new BatchBuilder(table.schema()).addRow(3L, 2L).buildForWrite();
 
         assertThat(repeats(ROWS, batch, table)).isTrue();
