@@ -8,6 +8,9 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | After a restart, DDL can enter a definition in an old copy of the store | Reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place. Backup and restore mends it | Reading |
 | Store | The cluster record, the pointers and views' manifests have no checksum. `restore` does not look inside the data files of a backup by 0.3.0 | Reading |
+| Status | Java's `status(id, sequence, 0)` asks about whichever batch has the sequence, so `not_written` can later become `written` through another holder | Reading |
+| Retries | In a restored backup, or a table of 256 versions, mirrored rows after a swap of names can pass for a retry of a batch of the first schema | Reading |
+| Watermarks | If a view fails on a row in a new leader's first step, its watermark stays `null` | Reading |
 | Values | Whole numbers in CSV or JSON text go into REAL or DOUBLE as the nearest value. Parquet's floats go into DOUBLE by their spelling below 2^24, and exactly above | Seen once |
 | Values | pyiceberg's `!=` and `NOT IN` return the rows from before an `ADD COLUMN`. It may be pyiceberg's own fault | Seen once |
 | Values | JSON keeps DuckDB's lenient spelling, such as `[1,2,]`, on the PostgreSQL port and in Arrow and CSV. COPY writes an interval's `month`, where PostgreSQL has `mon` | Seen once |
