@@ -32,6 +32,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -156,12 +157,14 @@ class ScanRecoveryTest {
         write(40, textBytes);
         // Its hot rows come first and fill several pages. Then it stops at its file.
         CountDownLatch atFile = new CountDownLatch(1);
+        // So does a hedge, which could otherwise finish first and end the task before it gets there.
+        nodes.forEach(node -> node.cache.beforeOpen = thaw::join);
         nodes.get(1).cache.beforeOpen = () -> {
             atFile.countDown();
             thaw.join();
         };
         BatchStream result = scan();
-        atFile.await();
+        assertThat(atFile.await(2, TimeUnit.MINUTES)).isTrue();
         FakeNode dead = nodes.remove(1);
         dead.network.close();
         thaw.complete(null);
