@@ -31,11 +31,13 @@ Survivors serve until the restore replaces them, and no client can tell when tha
 
 ## Runs of 0.4.0
 
-All had five nodes and all 24 kinds of fault, on a machine of 32 cores at load averages of 70 to 250.
+All had five nodes and all 24 kinds of fault, on a machine of 32 cores at load averages of 15 to 250.
 
 | Nodes' commit | Seed | Seconds | Faults | Calls | Violations |
 |---|---|---|---|---|---|
 | `af5630d`, with the first tries above | 11 | 1,220 | 63 | 419,307 | 0 |
 | `2bd6d82`, with [the follower's fix](bugs/follower-that-left-goes-on-polling.md) | 12 | 1,583 | 83 | 653,975 | 0 |
+| `6a4928d` | 368795 | 867 | Not counted | 602,221 | 0 |
+| `2b6aa02` | 882018 | 744 | Not counted | 511,297 | 0 |
 
 Both had `--nodes 5 --rate 60 --producers 60 --set node.memory=1536MiB`. The first added `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`, and the second `--tight --finders 4`.

@@ -75,3 +75,8 @@ and `CheckTest` three times. None failed.
 | No hung disk; a write of unknown outcome is excused in any column; a table is given up after a failed statement; calls at an era's end are not compared | Still so |
 | The planted vouching bug that was never found changed no outcome, and the bound on a trimmed log is what the trimmer allows | Unchanged, as is what the simulations leave out |
 | Python, PostgreSQL blocks, `load` and upgrades are not driven under faults, and the benchmark reads a fixed sample of keys | Still so |
+
+## A hedge that finished too early
+
+`ScanRecoveryTest` once hung, waiting for a node to reach its file so that it could be killed there. The scan had already ended. If that node takes over half a second, a hedge finishes first and cancels it:
+a delay of 2 s on the node shows that every time. The hedge now stops at the file too, until the node is dead, and the wait has an end.
