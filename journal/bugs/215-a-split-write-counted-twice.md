@@ -10,6 +10,7 @@ A kill between the halves left half a day that counted as whole.
 **Fix.** A batch may carry a *bookmark*, a short text in its log record. The producer's state keeps the latest, and status calls give it. It is one record with the rows, so no crash can part them.
 Each part but the last says which write it belongs to, and at which rows the latest 32 parts begin and end. From that, opening works out the count of finished writes, and whether one is half there.
 The next `write` then sends those parts again under their used sequences, where the leader only compares them. If they match it goes on after them; if not, it writes all its rows.
+[Pieces with a digest of the values](python-replayed-job-doubles-split-writes.md) have since replaced that comparison, and its limit of 32 parts.
 
 | Not chosen | Why |
 |---|---|

@@ -14,7 +14,7 @@ The bookmark counted the new write's rows on from the old one's, as is right whe
 
 ## Fix
 
-The bookmark also has the rows at which the last eight such calls began, and a restarted job tries each as the beginning of its rows.
+The bookmark also has the rows at which the last eight such calls began, and a restarted job tries each as the beginning of its rows. [Pieces with a digest](python-replayed-job-doubles-split-writes.md) have since replaced this.
 
 ## What failed or was guessed wrong
 

@@ -1,4 +1,4 @@
-# A restarted Python job doubled two split writes (open in part)
+# A restarted Python job doubled two split writes
 
 ## Found by
 
@@ -10,20 +10,25 @@ One write ended `partly_written`, and the job was killed inside the next. The re
 
 ## Cause
 
-A call was only compared with spans that reach the end of the bookmark, so the first matched none. Writing it again replaced the bookmark.
+A bookmark described one run of consecutive batches, which the cluster compared under their sequences. Any new batch replaced it, and with it what was known of the calls still to be repeated.
 
 ## Fix
 
-A span may also end where another call began. The rest of such a write is cut as before, so the same part is refused before anything is written, and the next call is compared with what follows. The bookmark keeps all calls, for a further restart.
+The bookmark lists a *piece* for each call that stopped in the middle: a count of rows and a digest of their values. A call skips the longest piece that it begins with, and then looks for one that goes on from there.
+Every batch carries the pieces that have not been repeated yet, so it no longer matters how the calls before them end. They are given up when more writes have finished than had failed before them, so that equal rows much later are new rows.
+The digest covers all parts, not the last 32, and nothing is sent to be compared.
 
 ## What failed or was guessed wrong
 
-Still open: if the first write gets further the second time, its rows are right, but it replaces the bookmark, and the beginning of the second is doubled. A bookmark describes only consecutive batches of one count of writes; another form was not attempted, for lack of time. Raising the old failure again without trying was rejected, since its code is not kept.
+Three patches of the consecutive form each left a variant. The last let a span end where another call began, and failed when the first write got further the second time.
+Pieces that the cluster compares would be forgotten after 32 further batches. A digest of the bytes was rejected earlier, rightly: they differ with slices, and with the types that pandas infers. This one is of the values.
+Raising the old failure again would refuse rows that can now be written.
 
 ## Cost
 
-The first calls after a restart may compare more spans.
+The client hashes all but the last part of a split write; for dicts that is a second encoding. Rows that come again as dicts in place of columns, or with times as text, are other rows.
+A bookmark holds 20 pieces. Beyond them the oldest is forgotten, unless a call goes on with the one before it.
 
 ## Test
 
-`test_a_job_that_repeats_a_failed_write_and_the_next_doubles_neither` and `test_expected_failure_of_a_repeated_write_that_fails_no_more` in `test_split_writes.py`.
+`test_replayed_jobs.py`, a seeded model of refusals, lost answers and kills at every batch; `test_digest.py`; and `test_a_repeated_write_that_fails_no_more_leaves_the_next_its_beginning` in `test_split_writes.py`.

@@ -137,8 +137,7 @@ def test_a_job_that_repeats_a_failed_write_and_the_next_doubles_neither(client, 
     assert stored(client, f"{table}_strict") == [*range(written), *range(1000, 1400)]
 
 
-def test_expected_failure_of_a_repeated_write_that_fails_no_more(client, table, monkeypatch):
-    """A known issue: the rest of the first write replaces the bookmark, so the second's beginning is doubled."""
+def test_a_repeated_write_that_fails_no_more_leaves_the_next_its_beginning(client, table, monkeypatch):
     producer = client.producer(table, "job")
     fail_once(monkeypatch, 2, False, TidewaterError("INVALID_ROW", "No", outcome="not_written"))
     with pytest.raises(TidewaterError, match="INVALID_ROW"):
@@ -151,7 +150,7 @@ def test_expected_failure_of_a_repeated_write_that_fails_no_more(client, table, 
     restarted.write(as_arrow(range(400)))
     restarted.write(as_arrow(range(1000, 1400)))
 
-    assert stored(client, table) == [*range(200), *range(1000, 1100), *range(200, 400), *range(1000, 1400)]
+    assert stored(client, table) == [*range(200), *range(1000, 1100), *range(200, 400), *range(1100, 1400)]
 
 
 def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypatch):

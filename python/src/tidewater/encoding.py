@@ -21,7 +21,7 @@ Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.Record
 _BYTES = (bytes, bytearray, memoryview)
 
 
-def _is_missing(value: object) -> bool:
+def is_missing(value: object) -> bool:
     """Whether it is None, or what NumPy or pandas have in its place. Neither need be installed."""
     if value is None or type(value).__name__ in ("NAType", "NaTType"):
         return True
@@ -35,7 +35,7 @@ def _kind(value: object) -> str:
 
 
 def _plain(value: object) -> object:
-    if _is_missing(value):
+    if is_missing(value):
         return None
     if isinstance(value, datetime.date):
         return value.isoformat()
@@ -102,7 +102,7 @@ def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:
     folded = {name.lower() for name in names}
     for row in rows if names else []:
         for name, value in row.items():
-            if name.lower() in folded and not isinstance(value, _BYTES) and not _is_missing(value):
+            if name.lower() in folded and not isinstance(value, _BYTES) and not is_missing(value):
                 raise TidewaterError("INVALID_ROW", f"Column {name} has bytes and other values", outcome="not_written")
     return sorted(names)
 

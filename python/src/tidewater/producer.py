@@ -1,13 +1,12 @@
 """Writes that are retried without ever doubling a row."""
 
 import json
-import re
 import secrets
-from dataclasses import dataclass, replace
-from itertools import pairwise
+from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
+from tidewater.bookmark import MAX_PIECES, Bookmark
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport, attempt_seconds, retry
@@ -16,8 +15,6 @@ Level: TypeAlias = Literal["accepted", "replicated", "durable"]
 
 # A partition can compare a retry with this many of a producer's latest batches.
 _REMEMBERED_BATCHES = 32
-# As many as fit in a bookmark beside those batches' bounds.
-_REMEMBERED_CALLS = 8
 _MAX_BODY_BYTES = 64 << 20
 _NEVER_USED_SEQUENCE = 2**63 - 1
 
@@ -38,47 +35,9 @@ class _Batch:
     content_type: str
     arguments: dict[str, str]
     rows: int
-    #: Set if more of its write is to follow.
-    split: "_Split | None" = None
+    #: The producer's, once this batch is written.
+    bookmark: Bookmark
     may_be_written: bool = False
-
-
-@dataclass(frozen=True)
-class _Split:
-    """How far a split write has come. Each part but the last carries this as its bookmark."""
-
-    #: That of the latest part.
-    sequence: int
-    #: How many writes came before this one.
-    writes: int
-    #: The rows of the write at which its latest parts begin and end.
-    bounds: tuple[int, ...]
-    #: The rows at which `write` was called again after a failure. Each call may have gone on, or begun other rows.
-    calls: tuple[int, ...] = ()
-
-    @staticmethod
-    def parse(bookmark: str) -> "_Split | None":
-        if not re.fullmatch(r"split(-\d+){4,}(@\d+)*", bookmark):
-            return None
-        parts, *calls = bookmark.split("@")
-        sequence, writes, *bounds = map(int, parts.split("-")[1:])
-        return _Split(sequence, writes, tuple(bounds), tuple(map(int, calls)))
-
-    def called_again(self) -> "_Split":
-        return replace(self, calls=tuple(sorted({*self.calls, self.bounds[-1]}))[-_REMEMBERED_CALLS:])
-
-    def spans(self, first: int) -> list[tuple[int, int]]:
-        """The rows from `first` on that one repeated call may stand for and that can be compared, latest end first."""
-        ends = [end for end in (self.bounds[-1], *reversed(self.calls)) if end > self.bounds[0]]
-        return [(start, end) for end in ends for start in (0, *self.calls) if first <= start < end]
-
-    def between(self, start: int, end: int) -> "_Split":
-        sequence = self.sequence - sum(bound > end for bound in self.bounds)
-        return _Split(sequence, self.writes, tuple(bound - start for bound in self.bounds if start <= bound <= end))
-
-    def __str__(self) -> str:
-        parts = "-".join(map(str, ("split", self.sequence, self.writes, *self.bounds)))
-        return "@".join(map(str, (parts, *self.calls)))
 
 
 @dataclass
@@ -89,6 +48,8 @@ class _Write:
     #: What is still to be written, last rows first.
     parts: list[Sliceable]
     rows_written: int = 0
+    #: Whether its next part belongs to the bookmark's last piece.
+    extends: bool = False
     #: The batch of the next part, while it is on its way or its outcome is unknown.
     uncertain: _Batch | None = None
 
@@ -96,10 +57,12 @@ class _Write:
         part = self.parts[-1]
         self.parts[-1:] = [part[len(part) // 2 :], part[: len(part) // 2]]
 
-    def skip(self, rows: int) -> None:
-        """Cuts as the earlier process did, so that a part that was refused then is refused before any is written."""
-        while self.rows_written < rows:
-            if self.rows_written + len(self.parts[-1]) > rows:
+    def skip(self, rest: Sliceable, rows: int) -> None:
+        """Cuts the rest as the call did that wrote its first rows, so a part that was refused is refused again."""
+        self.parts, self.extends = [rest], True
+        end = self.rows_written + rows
+        while self.rows_written < end:
+            if self.rows_written + len(self.parts[-1]) > end:
                 self.halve()
             else:
                 self.rows_written += len(self.parts.pop())
@@ -131,16 +94,12 @@ class Producer:
             self._adopt(status)
             if status["held"]:
                 break
-        split = _Split.parse(status.get("bookmark", ""))
-        #: The batches that did not end a write. With `next_sequence` they add up to the next batch's sequence.
-        self._extra_batches = split.sequence + 1 - split.writes if split else 0
-        self.next_sequence: int = status["next_sequence"] - self._extra_batches
-        #: The write of which only a beginning is there.
-        self._unfinished = split if split and split.writes == self.next_sequence else None
-        #: The same, if an earlier process left it and this one has written nothing yet.
-        self._inherited = self._unfinished
-        #: How many of its rows this process's calls have repeated.
-        self._repeated = 0
+        self._bookmark = Bookmark.parse(status.get("bookmark", ""), status["next_sequence"])
+        self.next_sequence: int = status["next_sequence"] - self._bookmark.extra_batches
+        #: The calls since a write last finished. All but the latest have failed, and a restarted job may finish them.
+        self._open_calls = 0
+        #: How many rows the last call that was partly written left over.
+        self._rows_left = 0
 
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
@@ -153,16 +112,13 @@ class Producer:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
         whole = to_sequence(rows)
         write = _Write(level, [whole])
-        if (split := self._inherited) and (spans := split.spans(self._repeated)):
-            self._unfinished = None
-            for start, end in spans:
-                if self._begins_with(whole, split.between(start, end)):
-                    self._unfinished = split if end == split.bounds[-1] else split.called_again()
-                    self._repeated = end
-                    write.skip(end - start)
-                    break
-        elif self._unfinished:
-            self._unfinished = self._unfinished.called_again()
+        while self._bookmark.inherited and (bookmark := self._bookmark.repeating(rest := whole[write.rows_written :])):
+            self._bookmark = bookmark
+            write.skip(rest, bookmark.own[-1].rows)
+        # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
+        if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
+            write.extends = True
+        self._open_calls += 1
         return self._finish(write)
 
     def settle(self) -> Ack | None:
@@ -216,20 +172,6 @@ class Producer:
     ) -> None:
         self.flush()
 
-    def _begins_with(self, rows: Sliceable, split: _Split) -> bool:
-        """Sends the parts again under their used sequences, where the cluster only compares them."""
-        if len(rows) <= split.bounds[-1]:
-            return False
-        try:
-            for back, (start, end) in enumerate(reversed(list(pairwise(split.bounds)))):
-                self._send(self._encode(split.sequence - back, rows[start:end]), "replicated")
-        except TidewaterError as error:
-            if error.code in ("SEQUENCE_REUSED", "INVALID_ROW", "TOO_LARGE"):
-                return False
-            error.outcome = "not_written"
-            raise
-        return True
-
     def _finish(self, write: _Write) -> Ack:
         self._write = write
         while True:
@@ -244,6 +186,7 @@ class Producer:
                     self._write = None
                     if write.parts and write.rows_written:
                         error.outcome = "partly_written"
+                        self._rows_left = sum(map(len, write.parts))
                     elif write.parts:
                         error.outcome = "not_written"
                 raise
@@ -258,11 +201,7 @@ class Producer:
     def _write_part(self, write: _Write) -> Ack:
         if len(self._held) >= _REMEMBERED_BATCHES - 1:
             self.flush()
-        batch = self._encode(self.next_sequence + self._extra_batches, write.parts[-1])
-        if len(write.parts) > 1:
-            bounds = self._unfinished.bounds[-_REMEMBERED_BATCHES:] if self._unfinished else (0,)
-            calls = self._unfinished.calls if self._unfinished else ()
-            batch.split = _Split(batch.sequence, self.next_sequence, (*bounds, bounds[-1] + batch.rows), calls)
+        batch = self._next_batch(write)
         write.uncertain = batch
         try:
             ack = self._send_after_held(batch, write.level)
@@ -277,21 +216,28 @@ class Producer:
         self._note_written(write, batch, ack.token if ack.level == "accepted" else None)
         return ack
 
-    def _encode(self, sequence: int, rows: Sliceable) -> _Batch:
-        batch = _Batch(sequence, *encode_rows(rows), len(rows))
-        if len(batch.body) > _MAX_BODY_BYTES:
+    def _next_batch(self, write: _Write) -> _Batch:
+        rows, before = write.parts[-1], self._bookmark
+        body, content_type, arguments = encode_rows(rows)
+        if len(body) > _MAX_BODY_BYTES:
             raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
-        return batch
+        if len(write.parts) > 1:
+            after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
+        else:
+            after = before.after_writes(self.next_sequence + 1)
+        if after != before:
+            arguments["bookmark"] = str(after)
+        return _Batch(self.next_sequence + before.extra_batches, body, content_type, arguments, len(rows), after)
 
     def _note_written(self, write: _Write, batch: _Batch, accepted_token: str | None) -> None:
         write.uncertain = None
         write.parts.pop()
         write.rows_written += batch.rows
-        self._unfinished, self._inherited = batch.split, None
-        if batch.split:
-            self._extra_batches += 1
-        else:
+        write.extends = True
+        self._bookmark = batch.bookmark
+        if not write.parts:
             self.next_sequence += 1
+            self._open_calls = 0
         if accepted_token:
             self._held.append((batch, accepted_token))
         else:
@@ -332,8 +278,6 @@ class Producer:
             "table_id": self._table_id,
             **batch.arguments,
         }
-        if batch.split:
-            query["bookmark"] = str(batch.split)
 
         def attempt(seconds_left: float) -> Ack:
             before, batch.may_be_written = batch.may_be_written, True
