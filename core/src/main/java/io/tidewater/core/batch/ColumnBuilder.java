@@ -335,7 +335,7 @@ public final class ColumnBuilder {
         }
     }
 
-    long bodyBytes() {
+    public long bodyBytes() {
         long size = (hasNulls() ? ColumnVector.validityBytes(rows) : 0L)
                 + valueBytes
                 + (widthBytes == 0 ? 4L + dataBytes : 0);

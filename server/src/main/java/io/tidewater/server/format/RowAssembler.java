@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ public final class RowAssembler {
     private final Schema schema;
     private final BatchBuilder builder;
     private final Map<String, ColumnBuilder> byName = new HashMap<>();
+    private final SequencedSet<ColumnBuilder> named = new LinkedHashSet<>();
     private final LongConsumer memory;
     private int rows;
     private long columnBytes;
@@ -93,6 +95,7 @@ public final class RowAssembler {
                                             .collect(Collectors.joining(", ")))));
             column = requireNonNull(byName.get(found.name()));
         }
+        named.add(column);
         return column;
     }
 
@@ -138,13 +141,14 @@ public final class RowAssembler {
         }
     }
 
-    /** Fails if this many more rows could not fit in one write, even if they were all null. */
+    /** Fails if this many more rows could not fit in one write, even if they were all null. Omitted columns take no room. */
     public void requireRoom(long moreRows) {
-        long fixedBytes = 0;
-        for (Column column : schema.columns()) {
-            fixedBytes += column.type().widthBytes() == 0 ? 4 : column.type().widthBytes();
+        long bytes = 0;
+        for (ColumnBuilder column : named.isEmpty() ? List.of(builder.column(0)) : named) {
+            int widthBytes = column.column().type().widthBytes();
+            bytes += Math.max(column.bodyBytes(), (rows + moreRows) * (widthBytes == 0 ? 4 : widthBytes));
         }
-        if (Math.max(builder.sizeBytes(), (rows + moreRows) * fixedBytes) > ColumnBatch.MAX_WRITE_BYTES) {
+        if (bytes > ColumnBatch.MAX_WRITE_BYTES) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE,
                     "The rows pass the limit of %,d bytes for one write at row %,d; split them"
@@ -165,7 +169,8 @@ public final class RowAssembler {
         if (rows == 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The body has no rows");
         }
-        builder.column(0).addNulls(rows - builder.column(0).rowCount());
+        ColumnBuilder any = named.isEmpty() ? builder.column(0) : named.getFirst();
+        any.addNulls(rows - any.rowCount());
         rows = 0;
         return builder.buildForWrite();
     }

@@ -306,6 +306,32 @@ class RowFormatTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "CSV", "ARROW"})
+    void omittedColumnsDoNotCountTowardTheSizeOfAWrite(RowFormat format) throws IOException {
+        List<Column> columns =
+                new ArrayList<>(schema(Collections.nCopies(999, ColumnType.UUID).toArray(ColumnType[]::new))
+                        .columns());
+        Column flag = new Column(Column.FIRST_USER_FIELD_ID + 999, "f", ColumnType.BOOLEAN, true);
+        columns.add(flag);
+        // The first column's nulls alone would be too many.
+        int count = 2_200_000;
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        if (format == RowFormat.JSON) {
+            body.write("{\"f\":true}".repeat(count).getBytes(UTF_8));
+        } else {
+            BatchBuilder rows = new BatchBuilder(List.of(flag));
+            IntStream.range(0, count).forEach(_ -> rows.column(0).addBoolean(true));
+            format.write(result(new Schema(1, List.of(flag), flag.fieldId()), rows.build(), null), body);
+        }
+        Schema wide = new Schema(1, columns, flag.fieldId());
+
+        ColumnBatch read = format.read(new ByteArrayInputStream(body.toByteArray()), wide, _ -> {});
+
+        BatchCheck.verify(read, wide);
+        assertThat(read.rowCount()).isEqualTo(count);
+    }
+
     @Test
     void aSmallBodyIsRefusedBeforeItHasExpanded() throws IOException {
         Schema schema = schema(Collections.nCopies(8, ColumnType.TEXT).toArray(ColumnType[]::new));
