@@ -9,9 +9,11 @@
 **Fix.** From version 256 on, the whole version follows the batch's columns, where only the checksum reads it. Version 1, whose stamp was the 0 of batches without one, takes the last stamp,
 and the Java client stamps the batches of `add` and `newBatch`.
 At first it left out the whole version. An independent tester (a model) saw by reading that this undid the fix in every restored backup, whose versions follow the clock.
+The last stamp alone no longer counts under those versions, since no earlier release has made one.
 
 **What is left.** A batch without a stamp still matches under other versions: any from before 0.3.0, one of that release's Java client or of version 1, or one that a program has built from its own list of columns.
-In a table with 256 versions or more, or a restored backup, so does one that has the last stamp alone: one of version 1, or one that 0.3.0 wrote.
+In a table that has been altered 255 times or more, so does one that has the last stamp alone: one of version 1, or one that 0.3.0 wrote.
+To tell those two apart, nearly every write to a table that was never altered would need the eight bytes and the copy.
 The stored checksum of `{a: 2, b: 3}` after the swap is that of `{a: 3, b: 2}` before it, and nothing records which was sent. Refusing both would double the rows of a true retry,
 which is far likelier than a client that reuses a sequence for exactly mirrored rows.
 

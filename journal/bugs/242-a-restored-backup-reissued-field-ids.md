@@ -17,6 +17,9 @@ Field IDs index arrays, so they cannot follow the clock. An ID is reused if over
 So the Java client now also sends a fingerprint of its columns' IDs and names with each write, and a table that has never had those columns refuses it. A schema's version would not do:
 a client that outlives two restores of one backup has a lost version, and the right columns. A leader that does not know a fingerprint asks the controller before it refuses.
 
+A read `at` a cut from one restore is refused in another, even if no column changed: the second cluster cannot know which columns the first one's version had.
+Cuts could name the earliest version with the same columns. But their version is what keeps them apart [when two restores share epochs](140-a-second-restore-reused-positions.md), so that would trade a refusal for a wrong answer.
+
 **What is left.** Java clients before 0.4.0 have only the gap. Their writes hold nothing but field IDs and types, so a stale one is byte for byte a valid one, and no node can tell them apart.
 
 **Cost.** One more schema in each table for each restore, which counts toward the cluster's capacity. Checking a batch of such a table allocates up to 8 KB more for each restore.

@@ -53,7 +53,14 @@ public final class NamedRows {
         if (writtenUnder.anyMatch(under -> batch.stamped(under).checksum() == original.checksum())) {
             return true;
         }
-        return IntStream.of(ColumnBatch.NO_STAMP, ColumnBatch.stampOf(version)).anyMatch(stamp -> {
+        // The last stamp alone is also that of the first schema, so it counts only where an earlier release can have
+        // set it.
+        boolean followsRestore = version > table.schemas().size()
+                || table.schemas().get(version - 1).version() != version;
+        IntStream stamps = followsRestore
+                ? IntStream.of(ColumnBatch.NO_STAMP)
+                : IntStream.of(ColumnBatch.NO_STAMP, ColumnBatch.stampOf(version));
+        return stamps.anyMatch(stamp -> {
             batch.stamp(stamp);
             return batch.checksum() == original.checksum();
         });

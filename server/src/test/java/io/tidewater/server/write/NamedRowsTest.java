@@ -56,6 +56,17 @@ class NamedRowsTest {
     }
 
     @Test
+    void otherRowsAreNoRetryOfABatchOfTheFirstSchemaInARestoredBackup() {
+        int restored = 32_000_000;
+        TableDefinition table =
+                swapped(IntStream.of(1, restored, restored + 1, restored + 2), version -> version == restored + 1);
+        ColumnBatch batch = ROWS.under(table.schema(1));
+
+        assertThat(repeats(ROWS, batch, table)).isTrue();
+        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+    }
+
+    @Test
     void aJavaClientsBatchIsRecalledUnderAnyVersion() {
         Map<ColumnType, List<Object>> samples = Map.of(
                 ColumnType.BIGINT, List.of(256L, 32_000_000L),
@@ -112,8 +123,7 @@ class NamedRowsTest {
 
     private static boolean repeats(NamedRows rows, ColumnBatch written, TableDefinition table) {
         Original original = new Original(1, written.rowCount(), written.checksum());
-        return IntStream.rangeClosed(1, table.schema().version())
-                .anyMatch(version -> rows.repeat(original, table, version));
+        return table.schemas().stream().anyMatch(schema -> rows.repeat(original, table, schema.version()));
     }
 
     private static NamedRows rows(long a, long b) {
@@ -134,8 +144,11 @@ class NamedRowsTest {
     }
 
     private static TableDefinition swapped(int latest, IntPredicate isSwapped) {
-        List<Schema> schemas = IntStream.rangeClosed(1, latest)
-                .mapToObj(version -> new Schema(
+        return swapped(IntStream.rangeClosed(1, latest), isSwapped);
+    }
+
+    private static TableDefinition swapped(IntStream versions, IntPredicate isSwapped) {
+        List<Schema> schemas = versions.mapToObj(version -> new Schema(
                         version,
                         List.of(
                                 new Column(FIELD, isSwapped.test(version) ? "b" : "a", ColumnType.BIGINT, true),
