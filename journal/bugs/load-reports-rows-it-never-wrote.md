@@ -14,16 +14,18 @@ The last batch was compared only if more were to come.
 
 ## Fix
 
-Every batch that the cluster remembers is compared, also when none is left to send. A finished file still counts as loaded if the table has since gained one of its columns, such as a folder's.
+Each batch carries a bookmark with a digest of the checksums of all batches up to it. A second run makes them again, under each schema that the table has had, and compares the digest, also when none is left to send.
+Batches of earlier releases have none, so the last 32 of them are compared one by one. A finished file still counts as loaded if the table has since gained one of its columns, such as a folder's.
 
 ## What failed or was guessed wrong
 
-Comparing only the last batch is too little: a short row more or less seldom moves the end of its batch, so all later ones are the same. A difference that lies wholly before the last 32 batches still goes unseen. A digest in the bookmark would show it, but the Java producer sends no bookmarks.
+Comparing only the last batch is too little: a short row more or less seldom moves the end of its batch, so all later ones are the same. The first fix compared the 32 that the cluster remembers, and missed a difference before those.
+That remains for a file that an earlier release loaded, and no fix is possible: nothing of its earlier batches is stored but their number, and rows do not name their producer.
 
 ## Cost
 
-A second run converts up to 32 batches of each file once more. One with `--skip` for a column that has been dropped since now stops at a file that was loaded with it.
+A second run converts what was loaded once more, for each form that the file's columns have had in the table. Each file's producer keeps about 25 more bytes. The Java producer has `send(batch, bookmark)` and `bookmark()`.
 
 ## Test
 
-`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`. `expectedFailureOfADifferenceBeforeTheRememberedBatches` shows what is left.
+`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`. `aDifferenceBeforeTheRememberedBatchesIsNoticed` is for the digest, and `expectedFailureOfADifferenceBeforeTheRememberedBatchesOfAnEarlierRelease` shows what is left.

@@ -18,7 +18,7 @@ If the batches differ, the file is read again under each schema after which the 
 
 ## What failed or was guessed wrong
 
-Comparing only the counts of rows would have let a file that was read otherwise pass as loaded. By reading the code, one refusal is left: a load that is killed, finished after RENAME COLUMN with `--skip`, and then run a third time.
+Comparing only the counts of rows would have let a file that was read otherwise pass as loaded. A load that was killed, finished after RENAME COLUMN with `--skip`, and run a third time, was still refused. [The digest](load-reports-rows-it-never-wrote.md) is that of the latest run's reading, which ended that.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Two more passes over such a file for each of those schemas.
 
 ## Test
 
-`WholeFilesTest.aLoadedFileStaysLoadedWhenTheTableLosesItsColumns`.
+`WholeFilesTest.aLoadedFileStaysLoadedWhenTheTableLosesItsColumns` and `aFileThatWasFinishedUnderOtherColumnsStaysLoaded`.

@@ -7,12 +7,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** A numbered batch, from when a producer takes it until it is safe or has failed. */
 record HeldBatch(
-        long sequence, ColumnBatch rows, CompletableFuture<WriteAck> acknowledged, CompletableFuture<WriteAck> safe) {
+        long sequence,
+        ColumnBatch rows,
+        String bookmark,
+        CompletableFuture<WriteAck> acknowledged,
+        CompletableFuture<WriteAck> safe) {
     /** Stands for the objects around the rows, so that tiny batches cannot outgrow the budget. */
     private static final int OVERHEAD_BYTES = 256;
 
     long sizeBytes() {
-        return (long) rows.sizeBytes() + OVERHEAD_BYTES;
+        return (long) rows.sizeBytes() + bookmark.length() + OVERHEAD_BYTES;
     }
 
     void succeed(WriteAck ack) {

@@ -8,7 +8,10 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class Producer implements AutoCloseable {
     private final ProducerOptions options;
     private final Session session;
     private final Sender sender;
+    private final String bookmark;
 
     // Guarded by this.
     private @Nullable OpenBatch open;
@@ -31,10 +35,11 @@ public final class Producer implements AutoCloseable {
     private @Nullable CompletableFuture<WriteAck> lastSafe;
     private boolean closed;
 
-    Producer(Table table, ProducerOptions options, long nextSequence, Session session, Sender sender) {
+    Producer(Table table, ProducerOptions options, WriteStatus opened, Session session, Sender sender) {
         this.table = table;
         this.options = options;
-        this.nextSequence = nextSequence;
+        this.nextSequence = opened.nextSequence();
+        this.bookmark = Objects.requireNonNullElse(opened.bookmark(), "");
         this.session = session;
         this.sender = sender;
     }
@@ -50,6 +55,11 @@ public final class Producer implements AutoCloseable {
     /** The sequence of the next batch. Just after opening, it is the number of batches ever written under this ID. */
     public synchronized long nextSequence() {
         return nextSequence;
+    }
+
+    /** That of the latest batch that had one when this producer was opened, or empty. */
+    public String bookmark() {
+        return bookmark;
     }
 
     /**
@@ -79,13 +89,19 @@ public final class Producer implements AutoCloseable {
 
     /** Sends a batch as it is, under one sequence, after any rows added before. Its bytes must not change. */
     public CompletableFuture<WriteAck> send(ColumnBatch batch) {
+        return send(batch, "");
+    }
+
+    /** Also stores up to 512 visible ASCII characters with the batch, for the {@link #bookmark} of the ID's next holder. */
+    public CompletableFuture<WriteAck> send(ColumnBatch batch, String bookmark) {
+        WriteRequest.verifyBookmark(bookmark);
         BatchCheck.verify(batch, table.schema());
         session.memory().awaitRoom(options.deliveryTimeout());
         synchronized (this) {
             requireRunning();
             sendOpenBatch();
             CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
-            submit(batch, acknowledged);
+            submit(batch, bookmark, acknowledged);
             return acknowledged;
         }
     }
@@ -128,13 +144,13 @@ public final class Producer implements AutoCloseable {
     private void sendOpenBatch() {
         if (open != null && open.rowCount() > 0) {
             CompletableFuture<WriteAck> acknowledged = open.acknowledged();
-            submit(open.take(), acknowledged);
+            submit(open.take(), "", acknowledged);
         }
     }
 
-    private void submit(ColumnBatch batch, CompletableFuture<WriteAck> acknowledged) {
+    private void submit(ColumnBatch batch, String bookmark, CompletableFuture<WriteAck> acknowledged) {
         lastSafe = new CompletableFuture<>();
-        sender.submit(new HeldBatch(nextSequence++, batch, acknowledged, lastSafe));
+        sender.submit(new HeldBatch(nextSequence++, batch, bookmark, acknowledged, lastSafe));
     }
 
     private void requireRunning() {

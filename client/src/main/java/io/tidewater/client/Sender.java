@@ -176,6 +176,9 @@ final class Sender implements Router.Follower {
             case Step.Replicated(HeldBatch batch, WriteAck ack) -> finish(batch, ack);
             case Step.Failed(HeldBatch batch, Problem problem) -> {
                 stoppedBy = problem;
+                if (problem.outcome() == Outcome.UNKNOWN) {
+                    session.doubts().add(table.id(), options.id(), batch.sequence(), window.hold());
+                }
                 session.memory().release(batch.sizeBytes());
                 batch.fail(problem);
             }
@@ -193,7 +196,7 @@ final class Sender implements Router.Follower {
                 write.level(),
                 ATTEMPT_MILLIS,
                 write.batch().rows(),
-                "",
+                write.batch().bookmark(),
                 table.schema().fingerprint());
         callLeader(
                 ClientProtocol.WRITE,

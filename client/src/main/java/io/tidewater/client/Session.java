@@ -23,6 +23,7 @@ final class Session implements AutoCloseable {
     private final NodeHealth health = new NodeHealth();
     private final Map<Long, Router> routers = new ConcurrentHashMap<>();
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
+    private final Doubts doubts = new Doubts();
     private final Nodes nodes;
     private final MemoryBudget memory;
 
@@ -55,6 +56,10 @@ final class Session implements AutoCloseable {
     /** The producers that are open. */
     Set<Producer> producers() {
         return producers;
+    }
+
+    Doubts doubts() {
+        return doubts;
     }
 
     Links nextLinks() {

@@ -77,8 +77,9 @@ public final class Table {
             }
             hold = hold.after(taken);
         } while (!taken.held());
+        session.doubts().forget(id(), options.id());
         Sender sender = new Sender(this, options, hold, session, router);
-        Producer producer = new Producer(this, options, taken.nextSequence(), session, sender);
+        Producer producer = new Producer(this, options, taken, session, sender);
         session.producers().add(producer);
         sender.start();
         return producer;
@@ -86,11 +87,17 @@ public final class Table {
 
     /**
      * Settles for good the attempts up to this generation. If none is written they are fenced, and a later generation may
-     * have used the sequence since. No {@link Producer} has generation 0, so 0 asks about whichever batch has the sequence, and
-     * fences none.
+     * have used the sequence since.
+     *
+     * <p>No {@link Producer} has generation 0, or tells its own. If one of this client has left the batch with an unknown
+     * outcome, 0 stands for that producer's. Otherwise it asks about whichever batch has the sequence, and fences no producer.
      */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation) {
-        return status(producerId, sequence, new Hold(0, generation, 0));
+        Hold hold = session.doubts()
+                .holdOf(id(), producerId, sequence)
+                .filter(_ -> generation == 0)
+                .orElse(new Hold(0, generation, 0));
+        return status(producerId, sequence, hold);
     }
 
     /** Asks about whichever batch has the sequence. If none has, it fences the ID's present holder. */

@@ -246,6 +246,27 @@ class ProducerTest {
     }
 
     @Test
+    void aStatusUnderGenerationZeroSettlesForGoodWhatAProducerLeftUnknown() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("t");
+            Producer producer = table.producer(OPTIONS.deliveryTimeout(Duration.ofMillis(100)));
+            cluster.arriving = new CompletableFuture<>();
+            cluster.beforeStatus = () -> {
+                throw new TidewaterException(ErrorCode.FORBIDDEN, "No status now");
+            };
+            producer.send(batchOf(0));
+            assertThat(problemOf(producer::close).outcome()).isEqualTo(Outcome.UNKNOWN);
+            cluster.beforeStatus = () -> {};
+
+            assertThat(table.status("p", 0, 0).join().written()).isFalse();
+
+            assertThat(problemOf(() -> cluster.of("p").append(0, 1, 1, Level.REPLICATED, batchOf(0)))
+                            .code())
+                    .isEqualTo(ErrorCode.FENCED);
+        }
+    }
+
+    @Test
     void aWrongKeyIsReportedAndNotRetried() {
         try (TidewaterClient client =
                 cluster.client().key("guess").timeout(Duration.ofHours(1)).build()) {

@@ -100,6 +100,7 @@ class SendWindowSimulationTest {
                 HeldBatch batch = new HeldBatch(
                         sequence,
                         ModelPartition.batchOf(sequence),
+                        "",
                         new CompletableFuture<>(),
                         new CompletableFuture<>());
                 after(sequence * gapMillis, () -> window.add(batch, now));

@@ -99,6 +99,7 @@ class SendWindowTest {
                     new HeldBatch(
                             sequence,
                             ModelPartition.batchOf(sequence),
+                            "",
                             new CompletableFuture<>(),
                             new CompletableFuture<>()),
                     0);

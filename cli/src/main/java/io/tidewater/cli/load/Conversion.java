@@ -19,9 +19,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a file's rows into batches, as the survey decided. */
-record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
+/**
+ * Turns a file's rows into batches, as the survey decided.
+ *
+ * @param spellsNumbers whether Parquet's numbers go through their text, as they did before release 0.4.0
+ */
+record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options, boolean spellsNumbers) {
     private static final int DIGITS_OF_A_REAL = 7;
+
+    Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
+        this(schema, readings, options, false);
+    }
 
     /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. Returns its size. */
     int rehearse(List<Row> chunk) {
@@ -60,25 +68,24 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
         return rows.finish();
     }
 
-    private static void add(
-            RowAssembler rows, ColumnBuilder target, String field, Records.Form form, Survey.Reading reading) {
+    private void add(RowAssembler rows, ColumnBuilder target, String field, Records.Form form, Survey.Reading reading) {
         rows.beginValue(target);
-        Number whole = largeWholeNumber(field, form);
-        if (whole == null || !Convention.of(reading.type()).contains(Convention.POINT)) {
+        Number number = spellsNumbers ? null : typedNumber(field, form);
+        if (number == null || !Convention.of(reading.type()).contains(Convention.POINT)) {
             String text = Objects.requireNonNullElse(
                     Trial.standard(field, form, reading.type(), reading.convention()), field);
             rows.addText(target, text.toCharArray(), 0, text.length());
             return;
         }
         try {
-            target.add(whole);
+            target.add(number);
         } catch (IllegalArgumentException e) {
             throw rows.invalidValue(target, String.valueOf(e.getMessage()));
         }
     }
 
     /** A typed number whose last digits could change on the way through text, or else null. */
-    private static @Nullable Number largeWholeNumber(String field, Records.Form form) {
+    private static @Nullable Number typedNumber(String field, Records.Form form) {
         if (form == Records.Form.WHOLE) {
             return field.length() > DIGITS_OF_A_REAL ? new BigInteger(field) : null;
         }
@@ -86,32 +93,39 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
                 || !Character.isDigit(field.charAt(field.length() - 1))) {
             return null;
         }
-        double value = form == Records.Form.REAL ? Float.parseFloat(field) : Double.parseDouble(field);
-        return Math.abs(value) >= (form == Records.Form.REAL ? 0x1p24 : 0x1p53) ? Double.valueOf(value) : null;
+        if (form == Records.Form.REAL) {
+            return Float.valueOf(field);
+        }
+        return Double.valueOf(field);
     }
 
-    /**
-     * Whether a run that read the file in this way made the batch of this chunk, under any schema that the table has had.
-     *
-     * @param mayLackColumns whether that schema may be from before the table gained some of the file's columns
-     */
-    boolean made(WrittenBatch written, List<Row> chunk, boolean mayLackColumns) {
-        return written.schemas().reversed().stream()
+    Optional<ColumnBatch> tryBatch(List<Row> chunk) {
+        try {
+            return Optional.of(toBatch(chunk));
+        } catch (TidewaterException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The ways of reading the file like this by which a release before 0.4.0 may have made the batch of this chunk. */
+    List<Conversion> makersOf(WrittenBatch written, List<Row> chunk) {
+        return underEach(written.schemas()).stream()
+                .map(one -> new Conversion(one.schema, one.readings, options, true))
+                .filter(one -> one.tryBatch(chunk).filter(written::matches).isPresent())
+                .toList();
+    }
+
+    /** Some may be from before the table gained one of the file's columns. */
+    List<Conversion> underEach(List<Schema> schemas) {
+        return schemas.stream()
                 .map(this::under)
-                .filter(conversion -> conversion.readings.size() == readings.size()
-                        || (mayLackColumns && !conversion.readings.isEmpty()))
+                .filter(one -> readings.isEmpty() || !one.readings.isEmpty())
                 .distinct()
-                .anyMatch(conversion -> {
-                    try {
-                        return written.matches(conversion.toBatch(chunk));
-                    } catch (TidewaterException _) {
-                        return false;
-                    }
-                });
+                .toList();
     }
 
     /** It leaves out the file's columns that this schema lacks. Equal ones make equal batches. */
-    private Conversion under(Schema earlier) {
+    Conversion under(Schema earlier) {
         List<Survey.Reading> adapted = new ArrayList<>();
         for (Survey.Reading reading : readings) {
             int fieldId = schema.find(reading.name()).orElseThrow().fieldId();

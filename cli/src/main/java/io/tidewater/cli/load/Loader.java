@@ -9,11 +9,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.spi.log.ProducerState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -24,13 +22,13 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.function.IOFunction;
@@ -38,14 +36,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
- * by its own text alone. A second run therefore finds how many batches are written, checks that those that the cluster
- * remembers are the ones that it would have sent, and goes on from there.
+ * by its own text alone. A second run therefore finds how many batches are written, checks that they are the
+ * ones that it would have sent, and goes on from there.
  */
 public final class Loader {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** How many of a file's rows the batches of earlier runs stand for, and whether they hold just those. */
-    private record Earlier(long rows, boolean isSame) {}
 
     private final TidewaterClient client;
     private final String tableName;
@@ -171,49 +166,28 @@ public final class Loader {
     /** Returns how many rows were already there. */
     private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
         Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
-        Earlier earlier = compare(records, conversion, findings.rowCount(), table, producer);
+        Earlier earlier = Earlier.compare(records, conversion, findings.rowCount(), table, producer);
         long skipped = earlier.rows();
         if (!earlier.isSame() && !wasReadWithLostColumns(file, skipped, findings.rowCount(), table, producer)) {
             throw readOtherwise(file);
         }
         AtomicLong sent = new AtomicLong(skipped);
+        AtomicReference<Trail> trail = new AtomicReference<>(earlier.trail());
         Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)).forEachOrdered(batch -> {
             requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= findings.rowCount());
-            producer.send(batch);
+            producer.send(
+                    batch,
+                    trail.updateAndGet(before -> before.followedBy(batch)).bookmark());
             report("%s: sent %,d of %,d rows".formatted(file, sent.get(), findings.rowCount()));
         });
         requireUnchanged(file, sent.get() == findings.rowCount());
         return skipped;
     }
 
-    /** Reads past as many chunks as earlier runs wrote batches. */
-    private static Earlier compare(
-            Records records, Conversion conversion, long rowCount, Table table, Producer producer) {
-        long rows = 0;
-        boolean isSame = true;
-        boolean lacksColumns = false;
-        Iterator<List<Row>> chunks = Chunks.of(records).iterator();
-        for (long sequence = 0; sequence < producer.nextSequence(); sequence++) {
-            if (!chunks.hasNext()) {
-                return new Earlier(rows, false);
-            }
-            List<Row> chunk = chunks.next();
-            rows += chunk.size();
-            if (isSame && sequence >= producer.nextSequence() - ProducerState.REMEMBERED_BATCHES) {
-                WrittenBatch written = Deadline.awaitWithoutLimit(table.recall(producer.id(), sequence));
-                if (!conversion.made(written, chunk, false)) {
-                    lacksColumns = true;
-                    isSame = conversion.made(written, chunk, true);
-                }
-            }
-        }
-        return new Earlier(rows, isSame && (!lacksColumns || rows == rowCount));
-    }
-
     /** Whether earlier runs wrote these first rows of the file, with columns that have been dropped or renamed since. */
     private boolean wasReadWithLostColumns(Path file, long rows, long rowCount, Table table, Producer producer) {
-        List<Schema> schemas = Deadline.awaitWithoutLimit(table.recall(producer.id(), producer.nextSequence() - 1))
-                .schemas();
+        List<Schema> schemas =
+                Earlier.recall(table, producer, producer.nextSequence() - 1).schemas();
         for (int index = schemas.size() - 2; index >= 0; index--) {
             if (lostColumns(schemas.get(index), schemas.get(index + 1)).isEmpty()) {
                 continue;
@@ -226,9 +200,8 @@ public final class Loader {
                 Survey.Findings found =
                         Survey.of(surveyed, before, then, _ -> {}).findings(List.of());
                 Conversion conversion = new Conversion(before, found.readings(), then);
-                if (found.rowCount() == rowCount
-                        && compare(compared, conversion, rowCount, table, producer)
-                                .equals(new Earlier(rows, true))) {
+                Earlier earlier = Earlier.compare(compared, conversion, rowCount, table, producer);
+                if (found.rowCount() == rowCount && earlier.isSame() && earlier.rows() == rows) {
                     return true;
                 }
             } catch (IOException | UncheckedIOException _) {

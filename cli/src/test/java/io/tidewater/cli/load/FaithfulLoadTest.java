@@ -132,12 +132,21 @@ class FaithfulLoadTest {
     void aWholeParquetNumberKeepsEveryDigitOrIsRefused() throws Exception {
         Path floating = parquet("SELECT pow(2, 60) AS a, pow(2, 30)::REAL AS b, 0.1::REAL AS c, 16777216 AS d");
         assertThat(load(floating, "a BIGINT, b DOUBLE, c DOUBLE, d REAL", null))
-                .isEqualTo("1152921504606846976,1.073741824E9,0.1,1.6777216E7");
+                .isEqualTo("1152921504606846976,1.073741824E9,0.10000000149011612,1.6777216E7");
 
         assertThatThrownBy(() -> load(parquet("SELECT 9007199254740993 AS a"), "a DOUBLE", null))
                 .hasMessageContaining("9007199254740993 does not fit in DOUBLE");
         assertThatThrownBy(() -> load(parquet("SELECT 16777217 AS a"), "a REAL", null))
                 .hasMessageContaining("16777217 does not fit in REAL");
+    }
+
+    /** The second lies just between two floats, and its shortest spelling above that. */
+    @Test
+    void parquetsFloatsGoByTheirValueAsArrowsDo() throws Exception {
+        Path file = parquet("SELECT 0.1::REAL AS a, 1 + pow(2, -24) AS b, 0.1::REAL AS c, 'inf'::REAL AS d");
+
+        assertThat(load(file, "a DOUBLE, b REAL, c DECIMAL(3,2), d DOUBLE", null))
+                .isEqualTo((double) 0.1f + ",1.0,0.10,Infinity");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file is loaded whole and unchanged, or not at all. */
 @ExtendWith(NodeLogs.class)
@@ -128,17 +131,59 @@ class WholeFilesTest {
         assertThat(rowsOf("SELECT count(*) FROM reread")).isEqualTo("[[602]]");
     }
 
-    /** A known issue: the second load should stop, since the table lacks the row of nulls. */
     @Test
-    void expectedFailureOfADifferenceBeforeTheRememberedBatches() throws IOException {
+    void aDifferenceBeforeTheRememberedBatchesIsNoticed() throws IOException {
         cluster.sql("CREATE TABLE forgotten (a INTEGER, b TEXT)");
-        String file = write("long.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(2_000) + "\n").repeat(512 * 32 + 1));
+        String file = longFileWithAnEmptyRow();
         cluster.command("load", "forgotten", file, "--empty-rows", "skip");
+        cluster.sql("ALTER TABLE forgotten ALTER COLUMN a TYPE BIGINT");
 
         assertThat(cluster.command("load", "forgotten", file, "--empty-rows", "keep")
+                        .err())
+                .contains("read it otherwise");
+        assertThat(cluster.command("load", "forgotten", file, "--empty-rows", "skip")
+                        .out())
+                .contains("an earlier run had loaded 16,386");
+        assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[16386]]");
+    }
+
+    /** A known issue: the load should stop, since the table lacks the row of nulls. But nothing is left of that batch. */
+    @Test
+    void expectedFailureOfADifferenceBeforeTheRememberedBatchesOfAnEarlierRelease() throws IOException {
+        cluster.sql("CREATE TABLE untrailed (a INTEGER, b TEXT)");
+        String file = longFileWithAnEmptyRow();
+        begin("untrailed", file, Long.MAX_VALUE, true);
+
+        assertThat(cluster.command("load", "untrailed", file, "--empty-rows", "keep")
                         .out())
                 .contains("an earlier run had loaded 16,387");
-        assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[16386]]");
+        assertThat(rowsOf("SELECT count(*) FROM untrailed")).isEqualTo("[[16386]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatWasFinishedUnderOtherColumnsStaysLoaded(boolean isOfAnEarlierRelease) throws IOException {
+        String table = "finished_" + isOfAnEarlierRelease;
+        cluster.sql("CREATE TABLE %s (id INTEGER, note TEXT)".formatted(table));
+        String file = write("f.csv", "id,note\n" + "1,x\n".repeat(100_000));
+        begin(table, file, 2, isOfAnEarlierRelease);
+        cluster.sql("ALTER TABLE %s RENAME COLUMN note TO remark".formatted(table));
+
+        for (String said : List.of("an earlier run had loaded", "loaded 0 rows")) {
+            assertThat(cluster.command("load", table, file, "--skip", "note").out())
+                    .contains(said);
+        }
+        assertThat(rowsOf("SELECT count(*) FROM " + table)).isEqualTo("[[100000]]");
+    }
+
+    @Test
+    void floatsThatAnEarlierReleaseLoadedByTheirSpellingStayLoaded() throws IOException, SQLException {
+        cluster.sql("CREATE TABLE spelled (v DOUBLE)");
+        String file = parquet("spelled.parquet", "SELECT unnest([0.1, pow(2, 30)])::REAL AS v");
+        begin("spelled", file, 1, true);
+
+        assertThat(cluster.command("load", "spelled", file).out()).contains("an earlier run had loaded 2");
+        assertThat(rowsOf("SELECT min(v) FROM spelled")).isEqualTo("[[0.1]]");
     }
 
     @Test
@@ -279,6 +324,37 @@ class WholeFilesTest {
                         .err())
                 .contains("read it otherwise");
         assertThat(rowsOf("FROM slimmed ORDER BY 1")).isEqualTo("[[1,0.5],[2,null]]");
+    }
+
+    /** Its first batch ends at the same row whether that row is kept or not, and 32 more follow. */
+    private String longFileWithAnEmptyRow() throws IOException {
+        return write("long.csv", "a,b\n1,x\n,\n" + ("2," + "y".repeat(2_000) + "\n").repeat(512 * 32 + 1));
+    }
+
+    /** Leaves what a load does that skips empty rows, and is killed after some batches. */
+    private static void begin(String name, String path, long batches, boolean isOfAnEarlierRelease) throws IOException {
+        Path file = Path.of(path);
+        LoadOptions options =
+                new LoadOptions(false, Level.REPLICATED, null, null, 0, false, Set.of(), List.of(), List.of());
+        try (TidewaterClient client =
+                TidewaterClient.builder(cluster.nativeAddresses()).build()) {
+            Table table = client.table(name);
+            try (Records surveyed = Records.open(file, options, table.schema());
+                    Records records = Records.open(file, options, table.schema());
+                    Producer killed = table.producer(Loader.producerId(file, List.of()))) {
+                Survey.Findings found =
+                        Survey.of(surveyed, table.schema(), options, _ -> {}).findings(List.of());
+                Conversion conversion = new Conversion(table.schema(), found.readings(), options, isOfAnEarlierRelease);
+                Trail trail = Trail.EMPTY;
+                for (ColumnBatch batch : Chunks.of(records)
+                        .limit(batches)
+                        .map(conversion::toBatch)
+                        .toList()) {
+                    trail = trail.followedBy(batch);
+                    killed.send(batch, isOfAnEarlierRelease ? "" : trail.bookmark());
+                }
+            }
+        }
     }
 
     private String parquet(String name, String select) throws SQLException {

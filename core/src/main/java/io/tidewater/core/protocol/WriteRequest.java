@@ -101,6 +101,10 @@ public record WriteRequest(
     };
 
     public WriteRequest {
+        verifyBookmark(bookmark);
+    }
+
+    public static void verifyBookmark(String bookmark) {
         if (!bookmark.isEmpty() && !BOOKMARK.matcher(bookmark).matches()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST, "A bookmark has at most 512 visible ASCII characters");
