@@ -11,11 +11,6 @@ are computed before there is a plan. Their stand-ins did not bind, and that was 
 from the plan is tried by itself if they do not bind together, and becomes a value if only a value binds there. INTERSECT and EXCEPT count as comparisons.
 A text that has been converted counts as shown no longer: that had made `SELECT coalesce($1, ts)` a TIMESTAMPTZ.
 
-**Cost.** Up to two more bindings for each missing use. Text that a function such as `split_part` has computed from a parameter still acts as
-any other text, as the manual now says.
+**Cost.** Up to two more bindings for each missing use. [A later fix](computed-text-lost-its-offset.md) reached computed text and constant structs.
 
 **Tests.** New cases of `ParameterValuesTest.anOffsetHoldsWhereverTheTimeStands` and `aFractionHoldsWhereverItStands`, and new forms in `ParameterQueries`.
-
-**Expected to fail**, for what is left: `ParameterValuesTest.expectedFailureOfAnOffsetInComputedTextOrInAliasedConstantStructs`. Its second case came
-from the seed 50920 of the differential test. DuckDB folds two structs of parameters, their alias cannot stand for a subquery, and neither binds as a
-value alone. Making values of both together was considered, but would do the same to text that is only shown.

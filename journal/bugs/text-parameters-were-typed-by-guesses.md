@@ -18,6 +18,6 @@ the text mark them. Constants of macros have offsets in the macro's text, so the
 it binds, so a use that is missing from the plan is bound again as a subquery.
 
 **Cost.** The walk depends on the JSON of DuckDB's plans, which an upgrade can change; the differential test would show it. A value that is read
-both as text and as a time or number that would lose something is refused. Text that a function has computed from a parameter acts as any other text.
+both as text and as a time or number that would lose something is refused.
 
 **Tests.** `ParameterValuesTest`, whose new cases fail without the fix, and `DifferentialSqlTest.parametersOfEveryTypeMeanTheirValuesOnEveryInterface`.

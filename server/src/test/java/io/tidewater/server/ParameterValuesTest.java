@@ -168,14 +168,58 @@ class ParameterValuesTest {
         assertThat(rows("SELECT min(g) FROM " + series + " s(g)", NOON_UTC)).isEqualTo("[[2026-03-01T12:00]]");
     }
 
-    /** Known issues: each should count one row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t WHERE ts = split_part($1, '|', 1)::TIMESTAMP",
+                "(SELECT $1 AS a, ({'k': 'x', 'v': a}).v AS b FROM t WHERE ts = b)",
+                "t WHERE ts = replace(upper($1), 'T', ' ')::TIMESTAMP",
+                "t WHERE ts = replace($1, 'T', ' ') AND ts IN (upper($1) || '', TIMESTAMP '2020-01-01')",
+                "t WHERE ts = TRY_CAST(concat($1, '') AS TIMESTAMP) AND TRY_CAST(left($1, 3) AS TIMESTAMP) IS NULL",
+                "t WHERE ts + INTERVAL 330 MINUTE = left($1, 19)::TIMESTAMP AND ts::DATE = left($1, 10)",
+                "t WHERE tz = string_split($1, '|')[1]::TIMESTAMPTZ AND note = split_part($1, '|', 1)",
+                "t WHERE ts + INTERVAL 330 MINUTE = string_split($1::TEXT, '|')[1]::TIMESTAMP",
+                "(SELECT replace($1, 'T', ' ')::TIMESTAMP = ts AS hit FROM t GROUP BY replace($1, 'T', ' ')::TIMESTAMP, ts) WHERE hit",
+                "(SELECT greatest(({'v': $1}).v, ({'v': $1}).v) AS v, v AS w FROM t WHERE ts = w)"
+            })
+    void anOffsetHoldsInComputedTextAndInConstantStructs(String rest) {
+        assertThat(rows("SELECT count(*) FROM " + rest, NOON_UTC)).isEqualTo("[[1]]");
+    }
+
     @Test
-    void expectedFailureOfAnOffsetInComputedTextOrInAliasedConstantStructs() {
-        for (String sql : List.of(
-                "SELECT count(*) FROM t WHERE ts = split_part($1, '|', 1)::TIMESTAMP AND $2 IS NOT NULL",
-                "SELECT count(*) FROM (SELECT greatest(({'v': $1}).v, ({'v': $2}).v) AS v, v AS w FROM t WHERE ts = w)")) {
-            assertThat(rows(sql, NOON_UTC, NOON_UTC)).as(sql).isEqualTo("[[0]]");
-        }
+    void twoConstantStructsKeepTheirOffsetsThroughAnAlias() {
+        String sql = "SELECT greatest(({'v': $1}).v, ({'v': $2}).v) AS v, v AS w FROM t";
+        assertThat(rows("SELECT count(*) FROM (" + sql + " WHERE ts = w)", NOON_UTC, NOON_UTC))
+                .isEqualTo("[[1]]");
+        assertThat(rows(sql, NOON_UTC, NOON_UTC)).isEqualTo("[[%1$s, %1$s]]".formatted(NOON_UTC));
+    }
+
+    @Test
+    void aFractionAndATimeOfDayHoldInComputedText() {
+        assertThat(rows("SELECT wh = replace($1, ',', ''), wh - 1 = split_part($1, '.', 1) FROM t", "499.5"))
+                .isEqualTo("[[false, true]]");
+        assertThat(rows("SELECT ts::DATE = replace($1, 'T', ' '), ts::DATE = left($1, 10) FROM t", "2026-03-01T12:00"))
+                .isEqualTo("[[false, true]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM t WHERE ts = string_split($1, '|')[1]::TIMESTAMP",
+                "SELECT count(*) FROM t, (SELECT replace($1, 'T', ' ') AS since) WHERE ts = since",
+                "SELECT count(*) FROM t WHERE (ts, wh) = (replace($1, 'T', ' '), 500)",
+                "SELECT string_split($1, '|')[1] AS since FROM t WHERE ts = since",
+                "INSERT INTO t (ts) SELECT replace($1, 'T', ' ')"
+            })
+    void computedTextThatIsConvertedElsewhereNeedsACast(String sql) {
+        assertThatThrownBy(() -> rows(sql, NOON_UTC)).hasMessageContaining("cast that text to TIMESTAMPTZ");
+    }
+
+    @Test
+    void computedTextWithAWordThatDuckDbMisreadsNeedsACast() {
+        String sql = "SELECT count(*) FROM t WHERE ts = split_part($1, '|', 1)::TIMESTAMP";
+        assertThat(rows(sql, "2026-03-01 13:00:00 Europe/Berlin")).isEqualTo("[[1]]");
+        assertThatThrownBy(() -> rows(sql, "2026-03-01 13:00:00 BST")).hasMessageContaining("$1::TIMESTAMPTZ");
     }
 
     @Test

@@ -34,10 +34,12 @@ final class BoundPlan {
 
     private static final Pattern ORDERING =
             Pattern.compile("greatest|least|min|max|median|quantile(_disc)?|(list|array)_(reverse_)?sort");
+    private static final Pattern CUTTING = Pattern.compile("(list|array)_(slice|extract)");
     private static final Pattern RESHAPING = Pattern.compile("(struct|map|union)(_.*)?|.*_zip");
 
     private final Text text;
     private final Map<Integer, Set<Destination>> destinations = new HashMap<>();
+    private final Map<Integer, Set<Destination>> ofComputed = new HashMap<>();
     private final Map<Integer, Set<Integer>> comparedWith = new HashMap<>();
     /** By DuckDB's number for them, the columns of CTEs and of other operators. */
     private final Map<Long, List<Flow>> tables = new HashMap<>();
@@ -69,6 +71,11 @@ final class BoundPlan {
 
     Set<Destination> destinationsOf(int use) {
         return destinations.getOrDefault(use, Set.of());
+    }
+
+    /** Those of the texts that functions compute from the constant. */
+    Set<Destination> destinationsOfComputed(int use) {
+        return ofComputed.getOrDefault(use, Set.of());
     }
 
     /** The marked constants that this empty string is compared with. */
@@ -264,28 +271,37 @@ final class BoundPlan {
         JsonNode lambda = node.at("/function_data/lambda_expr");
         if (lambda.isObject()) {
             // Its parameters and the values that it captures are not told apart.
-            return any.or(expression(lambda, Collections.nCopies(flows.size() + 3, any)));
+            Flow result = expression(lambda, Collections.nCopies(flows.size() + 3, any));
+            return name.equals("list_transform") ? result : any.or(result);
         }
         boolean hasText = operands.stream().anyMatch(operand -> hasText(typeOf(operand)));
         if (hasText && !hasText(typeOf(node))) {
-            return type.contains("_IS_") ? Flow.NONE : read(operands, flows);
+            if (!type.contains("_IS_")) {
+                read(operands, flows);
+            }
+            return Flow.NONE;
         }
         if (ORDERING.matcher(name).matches()) {
             return hasText ? any.ordered() : any;
         }
-        if (PASSING.matcher(name).matches()) {
+        if (name.equals("||") && any.flat().madeText().contains("BLOB")) {
+            reach(any.flat(), new Destination(How.MET, "BLOB", false));
+        }
+        boolean cutsText = CUTTING.matcher(name).matches()
+                && nameOfType(typeOf(operands.getFirst())).equals("TEXT");
+        if (PASSING.matcher(name).matches() && !cutsText) {
             return RESHAPING.matcher(name).matches() ? any.flat() : any;
         }
-        return read(operands, flows);
+        read(operands, flows);
+        return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
     }
 
-    private Flow read(List<JsonNode> operands, List<Flow> flows) {
+    private void read(List<JsonNode> operands, List<Flow> flows) {
         for (int index = 0; index < flows.size(); index++) {
             if (hasText(typeOf(operands.get(index)))) {
                 reach(flows.get(index).flat(), Destination.TEXT);
             }
         }
-        return Flow.NONE;
     }
 
     private static Flow field(Flow struct, JsonNode type, JsonNode key) {
@@ -323,7 +339,8 @@ final class BoundPlan {
                             .addAll(other.origins()));
         }
         // DuckDB compares a value with itself to join a correlated subquery back.
-        if (!asText || own.uses().equals(other.uses()) || isBlank(other)) {
+        boolean isItself = own.uses().equals(other.uses()) && own.computedFrom().equals(other.computedFrom());
+        if (!asText || isItself || isBlank(other)) {
             return;
         }
         other.madeText().forEach(type -> reach(own, new Destination(How.MET, type, false)));
@@ -373,6 +390,9 @@ final class BoundPlan {
                 .filter(use -> use >= 0)
                 .forEach(use ->
                         destinations.computeIfAbsent(use, _ -> new HashSet<>()).add(destination));
+        flow.computedFrom()
+                .forEach(use ->
+                        ofComputed.computeIfAbsent(use, _ -> new HashSet<>()).add(destination));
     }
 
     private static JsonNode typeOf(JsonNode expression) {

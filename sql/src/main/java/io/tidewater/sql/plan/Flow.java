@@ -10,22 +10,23 @@ import java.util.stream.IntStream;
  * Where a value of a {@link BoundPlan} can have come from unchanged. A list has its elements' flow.
  *
  * @param uses the numbers of the marked constants, and the complements of those that are text no longer
+ * @param computedFrom those that a function has computed this text from
  * @param madeText the types of the values that DuckDB has made text unasked
  * @param fields those of a struct, if they can be told apart. The sets are then empty
  */
-record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flow> fields) {
-    static final Flow NONE = new Flow(Set.of(), Set.of(), false, List.of());
+record Flow(Set<Integer> uses, Set<Integer> computedFrom, Set<String> madeText, boolean isOrdered, List<Flow> fields) {
+    static final Flow NONE = new Flow(Set.of(), Set.of(), Set.of(), false, List.of());
 
     static Flow ofUse(int use) {
-        return new Flow(Set.of(use), Set.of(), false, List.of());
+        return new Flow(Set.of(use), Set.of(), Set.of(), false, List.of());
     }
 
     static Flow ofTextMadeFrom(String type) {
-        return new Flow(Set.of(), Set.of(type), false, List.of());
+        return new Flow(Set.of(), Set.of(), Set.of(type), false, List.of());
     }
 
     static Flow ofFields(List<Flow> fields) {
-        return fields.stream().allMatch(NONE::equals) ? NONE : new Flow(Set.of(), Set.of(), false, fields);
+        return fields.stream().allMatch(NONE::equals) ? NONE : new Flow(Set.of(), Set.of(), Set.of(), false, fields);
     }
 
     /** The flow of a value that can be any of these. */
@@ -42,15 +43,17 @@ record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flo
                     .toList());
         }
         Set<Integer> uses = new HashSet<>();
+        Set<Integer> computedFrom = new HashSet<>();
         Set<String> madeText = new HashSet<>();
         boolean isOrdered = false;
         for (Flow flow : flows) {
             Flow flat = flow.flat();
             uses.addAll(flat.uses);
+            computedFrom.addAll(flat.computedFrom);
             madeText.addAll(flat.madeText);
             isOrdered |= flat.isOrdered;
         }
-        return new Flow(uses, madeText, isOrdered, List.of());
+        return new Flow(uses, computedFrom, madeText, isOrdered, List.of());
     }
 
     Flow or(Flow other) {
@@ -68,7 +71,15 @@ record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flo
 
     /** Of a value that has become another type, after which nothing more can happen to its text. */
     Flow converted() {
-        return new Flow(origins().stream().map(use -> ~use).collect(Collectors.toSet()), Set.of(), false, List.of());
+        return new Flow(
+                origins().stream().map(use -> ~use).collect(Collectors.toSet()), Set.of(), Set.of(), false, List.of());
+    }
+
+    /** Of the text that a function makes from this value, which is flat. */
+    Flow computed() {
+        Set<Integer> sources = new HashSet<>(computedFrom);
+        uses.stream().filter(use -> use >= 0).forEach(sources::add);
+        return new Flow(Set.of(), sources, Set.of(), false, List.of());
     }
 
     /** The marked constants, be they text still or not. */
@@ -79,8 +90,9 @@ record Flow(Set<Integer> uses, Set<String> madeText, boolean isOrdered, List<Flo
     Flow ordered() {
         return new Flow(
                 uses,
+                computedFrom,
                 madeText,
-                !uses.isEmpty(),
+                !uses.isEmpty() || !computedFrom.isEmpty(),
                 fields.stream().map(Flow::ordered).toList());
     }
 }

@@ -39,6 +39,8 @@ public final class TextParameters {
         TYPED,
         /** The same, as a TIMESTAMP, where the type that the text would have become is not known. */
         TYPED_IN_UTC,
+        /** The text as it is, while what functions compute from it becomes a value of that type. */
+        COMPUTED_TYPED,
         /** For the empty string that such a value is compared with, and which is less than any other text. */
         LEAST_NUMBER,
         LEAST_TIME;
@@ -55,6 +57,9 @@ public final class TextParameters {
             "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(T|\\s++)(?=\\d\\d?:)[0:.]*+[1-9][\\d:.]*+ ?([-+][\\d:]++|[A-Za-z]\\S*+)?\\s*+");
 
     private static final Pattern DAY = Pattern.compile("\\s*+\\d{4,6}[-/]\\d\\d?[-/]\\d\\d?([T\\s][0:.+\\sZ]*+)?");
+
+    private static final Pattern TEXT_FUNCTION = Pattern.compile(
+            "split_part|left|right|substr(ing)?|replace|translate|regexp_replace|concat(_ws)?|\\|\\||lower|upper|[lr]?trim|[lr]pad");
 
     private TextParameters() {}
 
@@ -121,6 +126,43 @@ public final class TextParameters {
             return Optional.of(loses ? Reading.TYPED : Reading.AS_GIVEN);
         }
         return Optional.of(wanted);
+    }
+
+    /** What is computed from a text can have all that the text had, and any number of places. */
+    static boolean mayLoseWhenComputed(Kind kind, Set<Destination> destinations) {
+        return destinations.stream()
+                .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
+                        && (to.how() == How.MET || to.isOrdered() || !to.type().equals("TIMESTAMPTZ")));
+    }
+
+    /** Whether the expression is text, and converts none of its operands to any other type. */
+    static boolean computesText(Expr node) {
+        return node instanceof Expr.Call call
+                && TEXT_FUNCTION.matcher(call.name()).matches();
+    }
+
+    /** DuckDB does not read such a word as it is meant. */
+    static boolean hasOwnWord(Object value) {
+        return value instanceof TimeText(String given, String inUtc)
+                && inUtc != null
+                && Character.isLetter(given.strip().charAt(given.strip().length() - 1));
+    }
+
+    /** The type that keeps all of a text that is computed from one of this kind. */
+    static String widestType(Kind kind) {
+        return switch (kind) {
+            case FRACTION -> "DECIMAL(38,18)";
+            case TIME, DAY -> "TIMESTAMP";
+            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET -> "TIMESTAMPTZ";
+        };
+    }
+
+    static String partAtRisk(Kind kind) {
+        return kind == Kind.FRACTION ? "fraction" : kind == Kind.TIME || kind == Kind.DAY ? "time of day" : "offset";
+    }
+
+    static String typeToAskFor(Kind kind) {
+        return kind == Kind.FRACTION ? "DOUBLE" : widestType(kind);
     }
 
     private static Reading readingFor(Kind kind, Destination to) {

@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,9 @@ final class TextUses {
     /** By use, what it is an operand of. */
     private final Map<Integer, Expr> parents = new HashMap<>();
 
+    /** The uses of which only functions of text compute a value that is then cast or compared. */
+    private final Set<Integer> computedInPlace = new HashSet<>();
+
     private final Map<Integer, Optional<Kind>> kindsByParameter = new HashMap<>();
     /** The statement with {@code $n} for the use {@code n - 1}. */
     private final Query numbered;
@@ -96,15 +100,16 @@ final class TextUses {
                         node.children().getFirst(), restore(node.children().getLast()));
             }
             node.children().stream().filter(child -> useOf(child) >= 0).forEach(use -> parents.put(useOf(use), node));
+            if (converts(node)) {
+                node.children().forEach(child -> sourcesOf(child).forEach(computedInPlace::add));
+            }
             return node;
         });
     }
 
     /** All about the values that can bear on the readings. Any that is not just compared can choose a function's type, as a format does. */
     String signature() {
-        return uses().mapToObj(use -> kindOf(use) != null
-                                || (parents.get(use) instanceof Expr.Operation parent
-                                        && COMPARISONS.contains(parent.operator()))
+        return uses().mapToObj(use -> kindOf(use) != null || isComparison(parents.get(use))
                         ? typeOf(use)
                         : SqlPrinter.print(literal(use)))
                 .collect(Collectors.joining(", "));
@@ -128,7 +133,7 @@ final class TextUses {
                     new Variants(binding.withoutTables(withPatterns()), this::typeOf, blanks, targets, binding::planOf);
             Search search = new Search(variants, open, readings);
             BoundPlan plan = search.run(() -> {
-                binding.requireBinds(fill(this::literal));
+                binding.requireBinds(fill(numbered, this::literal));
                 return ambiguous(open.getFirst());
             });
             uses().filter(use -> variants.standInFor(use) != use && readings.containsKey(variants.standInFor(use)))
@@ -147,7 +152,36 @@ final class TextUses {
 
     /** The statement with a constant for each use that has a reading. */
     Query apply(Map<Integer, Reading> readings) {
-        return fill(use -> readings.containsKey(use) ? constant(use, readings.get(use)) : written.get(use));
+        Query typed = readings.containsValue(Reading.COMPUTED_TYPED)
+                ? numbered.rewriteExpressions(node -> converts(node) ? withTypedOperands(node, readings) : node)
+                : numbered;
+        return fill(typed, use -> readings.containsKey(use) ? constant(use, readings.get(use)) : written.get(use));
+    }
+
+    private Expr withTypedOperands(Expr node, Map<Integer, Reading> readings) {
+        return node.mapChildren(operand -> sourcesOf(operand)
+                .filter(use -> readings.get(use) == Reading.COMPUTED_TYPED)
+                .mapToObj(use -> Objects.requireNonNull(kindOf(use)))
+                .max(Kind::compareTo)
+                .<Expr>map(kind -> new Expr.Cast(
+                        operand, TextParameters.widestType(kind), node instanceof Expr.Cast cast && cast.orNull()))
+                .orElse(operand));
+    }
+
+    private static boolean converts(Expr node) {
+        return node instanceof Expr.Cast || isComparison(node);
+    }
+
+    private static boolean isComparison(@Nullable Expr node) {
+        return node instanceof Expr.Operation operation && COMPARISONS.contains(operation.operator());
+    }
+
+    /** The uses that nothing but functions of text make this value of. */
+    private static IntStream sourcesOf(Expr value) {
+        return TextParameters.computesText(value)
+                ? value.children().stream()
+                        .flatMapToInt(child -> useOf(child) < 0 ? sourcesOf(child) : IntStream.of(useOf(child)))
+                : IntStream.empty();
     }
 
     /** Binds variants of the statement until no use would lose anything. */
@@ -194,21 +228,30 @@ final class TextUses {
                     ? Optional.empty()
                     : bindWith(missing.stream().flatMap(List::stream).toList(), unfolded);
             Map<Integer, Reading> found = new TreeMap<>();
+            List<Integer> unseen = new ArrayList<>();
             for (List<Integer> unit : units) {
                 Optional<BoundPlan> own =
                         missing.contains(unit) ? together.or(() -> bindWith(unit, unfolded)) : Optional.of(plan);
                 // A subquery's text turns into no other type. So if only a value binds there, the literal was made one.
                 boolean isValue = own.isEmpty()
                         && bindWith(unit, use -> constant(use, Reading.TYPED)).isPresent();
+                if (own.isEmpty() && !isValue) {
+                    unseen.addAll(unit);
+                }
                 BoundPlan source = own.orElse(plan);
                 for (int use : unit) {
                     int seen = source.has(use)
                             ? use
                             : unit.stream().filter(source::has).findFirst().orElse(use);
                     if (!Reading.isValue(readings.get(use))) {
-                        found.put(use, isValue ? Reading.TYPED_IN_UTC : read(use, source.destinationsOf(seen)));
+                        found.put(use, isValue ? Reading.TYPED_IN_UTC : read(use, source, seen));
                     }
                 }
+            }
+            // Those that DuckDB needs as text, such as formats, bind as values neither alone nor together.
+            if (!unseen.isEmpty()
+                    && bindWith(unseen, use -> constant(use, Reading.TYPED)).isPresent()) {
+                throw ambiguous(unseen.getFirst());
             }
             readings.putAll(found);
             return found.keySet().stream()
@@ -285,14 +328,34 @@ final class TextUses {
                 .orElseThrow(() -> ambiguous(use));
     }
 
+    /** {@code seen} is the use that stands for this one in the plan. */
+    private Reading read(int use, BoundPlan plan, int seen) {
+        Reading reading = read(use, plan.destinationsOf(seen));
+        Kind kind = Objects.requireNonNull(kindOf(use));
+        if (!TextParameters.mayLoseWhenComputed(kind, plan.destinationsOfComputed(seen))) {
+            return reading;
+        }
+        if (TextParameters.hasOwnWord(valueOf(use))) {
+            throw ambiguous(use);
+        }
+        if (computedInPlace.contains(use)) {
+            return Reading.COMPUTED_TYPED;
+        }
+        throw SqlErrors.invalid(
+                "Text that is computed from $%1$d could lose its %2$s here; cast that text to %3$s, or write $%1$d::TEXT",
+                ((Expr.Parameter) written.get(use)).number(),
+                TextParameters.partAtRisk(kind),
+                TextParameters.typeToAskFor(kind));
+    }
+
     private TidewaterException ambiguous(int use) {
         Kind kind = Objects.requireNonNull(kindOf(use));
         return SqlErrors.invalid(
                 "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
                 kind == Kind.FRACTION ? "number" : "time",
-                kind == Kind.FRACTION ? "fraction" : kind == Kind.TIME ? "time of day" : "offset",
-                kind == Kind.FRACTION ? "DOUBLE" : kind == Kind.TIME ? "TIMESTAMP" : "TIMESTAMPTZ");
+                TextParameters.partAtRisk(kind),
+                TextParameters.typeToAskFor(kind));
     }
 
     private IntStream uses() {
@@ -317,7 +380,7 @@ final class TextUses {
             return "text of " + digitsOf(TextParameters.numberOf(valueOf(use)));
         }
         if (kind != null || !(written.get(use) instanceof Expr.Parameter parameter)) {
-            return String.valueOf(kind);
+            return kind + (kind != null && TextParameters.hasOwnWord(valueOf(use)) ? " and a word" : "");
         }
         return switch (arguments.value(parameter)) {
             case null -> "NULL";
@@ -340,7 +403,7 @@ final class TextUses {
 
     private Expr constant(int use, Reading reading) {
         return switch (reading) {
-            case AS_GIVEN -> literal(use);
+            case AS_GIVEN, COMPUTED_TYPED -> literal(use);
             case IN_UTC -> TextParameters.inUtc(valueOf(use));
             case TYPED -> TextParameters.typed(valueOf(use), Objects.requireNonNull(kindOf(use)));
             case TYPED_IN_UTC ->
@@ -368,7 +431,7 @@ final class TextUses {
         return expr.rewrite(node -> useOf(node) < 0 ? node : written.get(useOf(node)));
     }
 
-    private Query fill(IntFunction<Expr> byUse) {
-        return numbered.rewriteExpressions(node -> useOf(node) < 0 ? node : byUse.apply(useOf(node)));
+    private static Query fill(Query query, IntFunction<Expr> byUse) {
+        return query.rewriteExpressions(node -> useOf(node) < 0 ? node : byUse.apply(useOf(node)));
     }
 }

@@ -37,6 +37,10 @@ final class Variants {
     /** A name as it is printed, with its last part as the group. */
     private static final Pattern NAME = Pattern.compile("(?:\\.?\"((?:[^\"]++|\"\")*+)\")+");
 
+    private static final Pattern EXTRACTION =
+            Pattern.compile("(list|array|struct)_extract|struct_extract_at|list_element");
+    private static final Expr WHOLE = Expr.Name.of("extracted_from");
+
     private final Map<String, Set<Integer>> usesByAlias = new HashMap<>();
     private final Function<String, Optional<JsonNode>> binder;
     private final IntFunction<String> kinds;
@@ -63,6 +67,7 @@ final class Variants {
         this.targets = targets;
         numbered.blocks().forEach(this::noteAliases);
         Query whole = numbered.rewriteExpressions(this::shorten)
+                .rewriteExpressions(this::unfoldable)
                 .rewrite(block -> block.body() instanceof Select select
                         ? block.withBody(select.withFrom(select.from().rewrite(this::simplify)))
                         : block)
@@ -135,6 +140,49 @@ final class Variants {
                     .computeIfAbsent(Identifiers.fold(item.name()), _ -> new HashSet<>())
                     .addAll(Set.copyOf(uses));
         }
+    }
+
+    /** DuckDB makes one constant of what a part is extracted from, which would hide its uses. It cannot do so in a lambda. */
+    private Expr unfoldable(Expr node) {
+        boolean splits = Exprs.isCall(node, "split_part") && node.children().size() == 3;
+        boolean extracts = Exprs.isOperation(node, Operator.ELEMENT)
+                || Exprs.isOperation(node, Operator.FIELD)
+                || (node instanceof Expr.Call call
+                        && EXTRACTION.matcher(call.name()).matches());
+        if (!(splits || extracts)
+                || node.children().isEmpty()
+                || !node.children().getFirst().contains(this::isMarked)) {
+            return node;
+        }
+        List<Expr> operands = node.children();
+        if (splits) {
+            // This macro extracts too, so other functions of the same types stand for it.
+            Expr text = Expr.Call.of("replace", operands.getFirst(), operands.get(1), Expr.Literal.of(""));
+            return Expr.Call.of("left", text, operands.getLast());
+        }
+        if (operands.size() != 2 || operands.getLast().contains(Variants::suitsNoLambda)) {
+            return node;
+        }
+        Expr part = node.mapChildren(operand -> operand == operands.getFirst() ? WHOLE : operand);
+        Expr parts = Expr.Call.of(
+                "list_transform", Expr.Call.of("list_value", operands.getFirst()), Operator.LAMBDA.of(WHOLE, part));
+        return Expr.Call.of("list_aggr", parts, Expr.Literal.of("first"));
+    }
+
+    private boolean isMarked(Expr node) {
+        return useOf(node) >= 0
+                || (node instanceof Expr.Name(List<String> path)
+                        && path.size() == 1
+                        && !usesByAlias
+                                .getOrDefault(Identifiers.fold(path.getFirst()), Set.of())
+                                .isEmpty());
+    }
+
+    private static boolean suitsNoLambda(Expr node) {
+        return node instanceof Expr.Subquery
+                || node instanceof Expr.Window
+                || Exprs.isCall(node, "unnest")
+                || Functions.is(node, Functions.Kind.AGGREGATE);
     }
 
     private Expr shorten(Expr node) {
