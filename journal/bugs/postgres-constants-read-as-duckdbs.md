@@ -10,7 +10,7 @@ as `Zu00fcrich`, a bare `'\x0102'` as three bytes, and `CAST($1 AS numeric)`, `$
 **Fix.** `Casts` knows a cast in all three spellings, and translates an array's elements as it does single values. A bare string of hexadecimal
 bytes is translated where a parameter in its place is described as `bytea`. An array cast types its parameter in an INSERT too.
 
-**Cost.** A statement with such a bare string is described before it runs. It stays DuckDB's where no type can be inferred, as in
-`INSERT ... SELECT '\x0102'` or a view's definition.
+**Cost.** A statement with such a bare string is described before it runs. It stayed DuckDB's where no type can be inferred,
+until [a later fix](bare-bytes-in-rows-and-keys.md).
 
 **Tests.** `PostgresCastsTest.aConstantMeansWhatItDoesInPostgres` and `aParameterKeepsItsScaleInEverySpellingOfItsCast`. They fail without the fix.

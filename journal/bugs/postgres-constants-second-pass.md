@@ -11,8 +11,6 @@ One `'\x41'` failed an INSERT of 20,000 rows. `wh * CAST('100000' AS numeric)` o
 **Fix.** An operand may have a sign and parentheses, and a type its schema. The statement's own parameters are NULL while its strings are typed.
 One row tells the types of a VALUES, and the plain path reads `from_hex`. A whole number is cast to a DECIMAL.
 
-**Cost.** A bare `'\x0102'` is still DuckDB's where it infers no type for a parameter: in a row, a group's key, `coalesce` or `INSERT ... SELECT`.
+**Cost.** A bare `'\x0102'` stayed DuckDB's where it infers no type for a parameter, until [a later fix](bare-bytes-in-rows-and-keys.md).
 
 **Tests.** `PostgresCastsTest.aConstantMeansWhatItDoesInPostgres` and `bareBytesAreFoundInALongInsertAndBesideAnyParameter`.
-
-**Expected to fail**, for what is left: `PostgresCastsTest.expectedFailureOfBareBytesInARow`.

@@ -132,10 +132,36 @@ class PostgresCastsTest extends PostgresFixture {
         assertThat(withText("SELECT (?)::numeric", "0.00012")).containsExactly("0.00012");
     }
 
-    /** A known issue: it should be true, as it is outside a row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM bare WHERE (b, s) = ('\\x0102', '\\x0102')",
+                "FROM bare WHERE (b, 1) IN (('\\x03', 1), ('\\x0102', 1)) AND [b] = ['\\x0102']",
+                "FROM bare WHERE coalesce(nullif(b, b), '\\x0102') = b AND coalesce(nullif(s, s), '\\x0102') = s",
+                "FROM bare WHERE b = CASE WHEN s = '\\x0102' THEN '\\x0102' ELSE '\\x' END",
+                "FROM bare WHERE b = ANY(ARRAY['\\x0102']) AND b || '\\x0304' = '\\x01020304'",
+                "FROM (SELECT b = '\\x0102' AS hit FROM bare GROUP BY b = '\\x0102') WHERE hit",
+                "FROM bare WHERE b = '\\x0102' AND s = text '\\x0102' AND b = blob '\\x01\\x02'",
+                "FROM (SELECT b FROM bare UNION SELECT '\\x0102')",
+                "FROM bare WHERE b = '\\x0102' AND s IN (SELECT '\\x0102' FROM pg_catalog.pg_database)"
+            })
+    void bareBytesAreBytesWhereverTheyMeetABlob(String rest) throws SQLException {
+        run("DROP TABLE IF EXISTS bare");
+        run("CREATE TABLE bare (b BLOB, s TEXT)");
+        run("INSERT INTO bare VALUES (from_hex('0102'), '\\x0102'::text)");
+        assertThat(run("SELECT count(*) " + rest)).containsExactly("1");
+    }
+
     @Test
-    void expectedFailureOfBareBytesInARow() throws SQLException {
-        assertThat(run("SELECT (from_hex('0102'), 1) = ('\\x0102', 1)")).containsExactly("f");
+    void bareBytesAreBytesInWhatIsInsertedAndInAView() throws SQLException {
+        run("CREATE TABLE packets (b BLOB, s TEXT)");
+        run("INSERT INTO packets SELECT '\\x0102', '\\x0102'");
+        run("INSERT INTO packets (s, b) VALUES (coalesce(NULL, '\\x0102'), coalesce(NULL, '\\x0102'))");
+        withText("INSERT INTO packets SELECT '\\x0102', '\\x0102' WHERE 2 * ? = 5", "2.5");
+        run("CREATE VIEW pings AS SELECT * FROM packets WHERE b = '\\x0102'");
+        assertThat(run("SELECT hex(b), s, count(*) FROM pings GROUP BY ALL")).containsExactly("0102|\\x0102|3");
+        assertThat(stateOf(() -> run("SELECT nothing FROM packets WHERE b = '\\x0102'")))
+                .isEqualTo("42703");
     }
 
     @Test

@@ -6,9 +6,11 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
@@ -43,4 +45,10 @@ public interface SqlService {
 
     /** Finds a statement's types without running it. */
     Description describe(String sql, Access access);
+
+    /**
+     * The indexes of the texts that the statement would take as BLOBs, if they stood there as literals. Its parameters are the values
+     * and then the texts. There are none if it does not parse.
+     */
+    Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts, Access access);
 }

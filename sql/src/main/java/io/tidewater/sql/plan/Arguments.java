@@ -39,6 +39,7 @@ public final class Arguments {
                     switch (value) {
                         case Long whole when whole == whole.intValue() -> (Object) whole.intValue();
                         case TimeText time -> time.given();
+                        case TextParameters.BytesText bytes -> bytes.given();
                         case null, default -> value;
                     });
             // Making its literal refuses a value that has none.

@@ -14,6 +14,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,10 +111,7 @@ public final class Planner {
             Arguments arguments,
             List<String> targets,
             Deadline deadline) {
-        boolean hasDates = TextParameters.hasDates(statement, sources.values());
-        Function<@Nullable Object, @Nullable Kind> kinds = statement.makesRows()
-                ? TextParameters::kindBesideRows
-                : value -> TextParameters.kindOf(value, hasDates);
+        Function<@Nullable Object, @Nullable Kind> kinds = kindsIn(statement, sources);
         if (given.stream().allMatch(value -> kinds.apply(value) == null)) {
             return statement;
         }
@@ -124,6 +122,34 @@ public final class Planner {
                 ? readings.get(new Texts(statement, sources, targets, signature), deadline, settle)
                 : settle.get();
         return found.isEmpty() ? statement : statement.with(uses.apply(found));
+    }
+
+    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs. */
+    public Set<Integer> findBlobs(
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            List<@Nullable Object> values,
+            List<String> texts,
+            List<String> targets,
+            Deadline deadline) {
+        List<@Nullable Object> given = new ArrayList<>(values);
+        texts.forEach(text -> given.add(new TextParameters.BytesText(text)));
+        TextUses uses = new TextUses(
+                statement.query(),
+                given,
+                new Arguments(given, given.size(), Instant.EPOCH),
+                kindsIn(statement, sources));
+        return uses.typedParameters(uses.settle(new Binding(sources, deadline), targets))
+                .map(index -> index - values.size())
+                .filter(index -> index >= 0)
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private static Function<@Nullable Object, @Nullable Kind> kindsIn(
+            ParsedSelect statement, Map<String, Source> sources) {
+        boolean hasDates = TextParameters.hasDates(statement, sources.values());
+        return statement.makesRows() ? TextParameters::kindBesideRows : value -> TextParameters.kindOf(value, hasDates);
     }
 
     /** A statement's types, before its parameters have values. */

@@ -27,8 +27,12 @@ public final class TextParameters {
         DAY,
         TIME_WITH_OFFSET,
         /** Beside a date, this is how drivers spell that date. */
-        MIDNIGHT_WITH_OFFSET
+        MIDNIGHT_WITH_OFFSET,
+        BYTES
     }
+
+    /** A text that means other bytes than DuckDB would make of it. */
+    record BytesText(String given) {}
 
     /** What stands in the place of a use. */
     enum Reading {
@@ -93,6 +97,7 @@ public final class TextParameters {
     /** Null for a value that DuckDB cannot misread. */
     static @Nullable Kind kindOf(@Nullable Object value, boolean hasDates) {
         return switch (value) {
+            case BytesText _ -> Kind.BYTES;
             case TimeText time ->
                 PAST_MIDNIGHT.matcher(time.given()).matches() ? Kind.TIME_WITH_OFFSET : Kind.MIDNIGHT_WITH_OFFSET;
             case String text
@@ -110,6 +115,10 @@ public final class TextParameters {
 
     /** Empty if the text is needed both as it is and as a value. */
     static Optional<Reading> read(Object value, Kind kind, Set<Destination> destinations) {
+        if (kind == Kind.BYTES) {
+            return Optional.of(
+                    destinations.stream().anyMatch(to -> to.type().equals("BLOB")) ? Reading.TYPED : Reading.AS_GIVEN);
+        }
         Reading wanted = Reading.AS_GIVEN;
         boolean loses = false;
         boolean isRead = false;
@@ -130,9 +139,12 @@ public final class TextParameters {
 
     /** What is computed from a text can have all that the text had, and any number of places. */
     static boolean mayLoseWhenComputed(Kind kind, Set<Destination> destinations) {
-        return destinations.stream()
-                .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
-                        && (to.how() == How.MET || to.isOrdered() || !to.type().equals("TIMESTAMPTZ")));
+        return kind != Kind.BYTES
+                && destinations.stream()
+                        .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
+                                && (to.how() == How.MET
+                                        || to.isOrdered()
+                                        || !to.type().equals("TIMESTAMPTZ")));
     }
 
     /** Whether the expression is text, and converts none of its operands to any other type. */
@@ -153,6 +165,7 @@ public final class TextParameters {
         return switch (kind) {
             case FRACTION -> "DECIMAL(38,18)";
             case TIME, DAY -> "TIMESTAMP";
+            case BYTES -> "BLOB";
             case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET -> "TIMESTAMPTZ";
         };
     }
@@ -216,6 +229,9 @@ public final class TextParameters {
 
     /** The text as a value of the type that keeps all of it. */
     static Expr typed(Object value, Kind kind) {
+        if (value instanceof BytesText(String given)) {
+            return Expr.Cast.of(Expr.Literal.of(given), "BLOB");
+        }
         if (value instanceof TimeText(String given, String inUtc)) {
             return Expr.Cast.of(Expr.Literal.of(inUtc == null ? given : inUtc), "TIMESTAMPTZ");
         }

@@ -140,7 +140,7 @@ final class TextUses {
                     .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
             for (int blank : blanks) {
                 plan.comparedWith(variants.standInFor(blank)).stream()
-                        .filter(use -> Reading.isValue(readings.get(use)))
+                        .filter(use -> Reading.isValue(readings.get(use)) && kindOf(use) != Kind.BYTES)
                         .findAny()
                         .ifPresent(use -> readings.put(
                                 blank, kindOf(use) == Kind.FRACTION ? Reading.LEAST_NUMBER : Reading.LEAST_TIME));
@@ -148,6 +148,11 @@ final class TextUses {
         }
         readings.values().removeIf(Reading.AS_GIVEN::equals);
         return Map.copyOf(readings);
+    }
+
+    /** The indexes of the parameters that have a use as a value. */
+    IntStream typedParameters(Map<Integer, Reading> readings) {
+        return uses().filter(use -> Reading.isValue(readings.get(use))).map(use -> useOf(written.get(use)));
     }
 
     /** The statement with a constant for each use that has a reading. */
@@ -201,7 +206,7 @@ final class TextUses {
                 if (variants.standInFor(use) == use) {
                     Object place = parent == null
                             ? use
-                            : List.of(written.get(use), restored.computeIfAbsent(parent, TextUses.this::restore));
+                            : List.of(identityOf(use), restored.computeIfAbsent(parent, TextUses.this::withIdentities));
                     byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(use);
                 }
             }
@@ -350,6 +355,10 @@ final class TextUses {
 
     private TidewaterException ambiguous(int use) {
         Kind kind = Objects.requireNonNull(kindOf(use));
+        if (kind == Kind.BYTES) {
+            return SqlErrors.invalid(
+                    "A string that begins with \\x could be bytes or text here; cast it to bytea or to text");
+        }
         return SqlErrors.invalid(
                 "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
@@ -425,6 +434,15 @@ final class TextUses {
         return numbered.rewriteExpressions(node -> node instanceof Expr.Star star && star.pattern() != null
                 ? star.rewrite(part -> useOf(part) < 0 ? part : literal(useOf(part)))
                 : node);
+    }
+
+    /** Bytes were written as literals, so they are the same wherever their texts are. */
+    private Expr identityOf(int use) {
+        return kindOf(use) == Kind.BYTES ? literal(use) : written.get(use);
+    }
+
+    private Expr withIdentities(Expr expr) {
+        return expr.rewrite(node -> useOf(node) < 0 ? node : identityOf(useOf(node)));
     }
 
     private Expr restore(Expr expr) {

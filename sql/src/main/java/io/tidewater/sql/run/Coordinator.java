@@ -31,11 +31,13 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -229,6 +231,39 @@ public final class Coordinator implements SqlService, AutoCloseable {
             };
         } catch (RuntimeException | StackOverflowError e) {
             throw toError(e, sql);
+        }
+    }
+
+    @Override
+    public Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts, Access access) {
+        Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
+        try {
+            return sourceOf(sql, access, deadline)
+                    .map(source -> selects.findBlobs(source, values, texts, access, deadline))
+                    .orElse(Set.of());
+        } catch (RuntimeException | StackOverflowError e) {
+            throw toError(e, sql);
+        }
+    }
+
+    /** Empty if the statement has no SELECT, or does not parse. */
+    private Optional<Selects.Typed> sourceOf(String sql, Access access, Deadline deadline) {
+        IntFunction<Selects.Typed> shown = start -> new Selects.Typed(selects.parse(sql, start, deadline), List.of());
+        try {
+            return Optional.ofNullable(
+                    switch (parse(sql)) {
+                        case Command.Select(int start) -> shown.apply(start);
+                        case Command.DescribeSelect(int start) -> shown.apply(start);
+                        case Command.Explain explain -> shown.apply(explain.start());
+                        case Command.CreateView view -> shown.apply(view.start());
+                        case Command.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
+                        default -> null;
+                    });
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 

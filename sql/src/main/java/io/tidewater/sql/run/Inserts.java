@@ -111,6 +111,22 @@ final class Inserts {
         return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
     }
 
+    Selects.Typed sourceOf(Command.Insert insert, String sql, Access access, Deadline deadline) {
+        return sourceOf(parser.parse(sql, insert.start(), deadline), columns(insert, target(insert, access, deadline)));
+    }
+
+    /** A bare VALUES converts its values itself, and so has no types. */
+    private static Selects.Typed sourceOf(Query source, List<Column> columns) {
+        Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
+        return new Selects.Typed(
+                new ParsedSelect(values.orElse(source)),
+                values.isPresent()
+                        ? List.of()
+                        : columns.stream()
+                                .map(column -> column.type().toString())
+                                .toList());
+    }
+
     private Rows compute(
             Command.Insert insert,
             TableDefinition table,
@@ -118,17 +134,14 @@ final class Inserts {
             RunningQuery query,
             RequestMemory memory) {
         memory.shrinkTo(0);
-        Query source = parser.parse(query.sql(), insert.start(), query.deadline());
-        Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
-        List<String> targets = values.isPresent()
-                ? List.of()
-                : columns.stream().map(column -> column.type().toString()).toList();
+        Selects.Typed source = sourceOf(parser.parse(query.sql(), insert.start(), query.deadline()), columns);
+        boolean isValues = source.types().isEmpty();
         Selects.Planned planned =
-                selects.planSource(new ParsedSelect(values.orElse(source)), new Selects.Target(table, targets), query);
-        if (values.isEmpty()) {
+                selects.planSource(source.statement(), new Selects.Target(table, source.types()), query);
+        if (!isValues) {
             requireWidth(planned.plan().columns().size(), columns);
         }
-        BatchStream pairs = planned.startWithin(sql -> values.isPresent() ? sql : converting(sql, columns));
+        BatchStream pairs = planned.startWithin(sql -> isValues ? sql : converting(sql, columns));
         return new Rows(
                 table,
                 collect(pairs, columns, memory),

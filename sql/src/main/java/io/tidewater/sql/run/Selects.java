@@ -52,6 +52,9 @@ final class Selects {
     /** Where a SELECT's rows are inserted, and the types that its columns are converted to, if it does not cast them itself. */
     record Target(TableDefinition table, List<String> types) {}
 
+    /** A SELECT, and the types that its columns are converted to, if they are. */
+    record Typed(ParsedSelect statement, List<String> types) {}
+
     private final Engine engine;
     private final Readers readers;
     private final Names names;
@@ -286,6 +289,18 @@ final class Selects {
         Map<String, Entry> entries = lookUp(statement, access, deadline);
         return planner.describe(
                 statement, sources(statement, entries, table -> table.schema().version(), deadline), deadline);
+    }
+
+    /** Under the tables' current schemas. */
+    Set<Integer> findBlobs(
+            Typed source, List<@Nullable Object> values, List<String> texts, Access access, Deadline deadline) {
+        ParsedSelect statement = expandViews(source.statement(), access, deadline);
+        Map<String, Source> sources = sources(
+                statement,
+                lookUp(statement, access, deadline),
+                table -> table.schema().version(),
+                deadline);
+        return planner.findBlobs(statement, sources, values, texts, source.types(), deadline);
     }
 
     /** The caller's own rights count for all that a view reads. */

@@ -85,6 +85,12 @@ final class Backend {
         return found;
     }
 
+    Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts) {
+        Access access = session.access();
+        return Errors.whileReading(
+                () -> services.workers().await(() -> services.sql().findBlobs(sql, values, texts, access)));
+    }
+
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();

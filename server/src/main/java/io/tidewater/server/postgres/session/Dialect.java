@@ -1,16 +1,12 @@
 package io.tidewater.server.postgres.session;
 
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.catalog.CatalogRewriter;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
-import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
-import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.spi.cluster.Cluster;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -43,8 +39,8 @@ final class Dialect implements CatalogRewriter.Context {
     String query(Unrolled statement) {
         String sql = statement.sql();
         consulted = false;
-        return CatalogRewriter.rewrite(
-                MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet(), true) : sql, this);
+        String respelled = MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
+        return withBytes(CatalogRewriter.rewrite(respelled, this), statement);
     }
 
     /** Whether the last {@link #query} depended on its text and declared types alone. */
@@ -59,7 +55,7 @@ final class Dialect implements CatalogRewriter.Context {
             return sql;
         }
         List<Lexeme> lexemes = Lexer.all(sql);
-        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement), false);
+        return withBytes(respell(statement, lexemes, storedAsTheyAre(lexemes, statement)), statement);
     }
 
     @Override
@@ -110,9 +106,8 @@ final class Dialect implements CatalogRewriter.Context {
                 && !text.endsWith("Z");
     }
 
-    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast, boolean isRead) {
+    private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
         String sql = statement.sql();
-        BitSet bytes = untypedBytes(statement, lexemes, isRead);
         StringBuilder result = new StringBuilder();
         int copied = 0;
         for (int index = 0; index < lexemes.size(); index++) {
@@ -132,10 +127,7 @@ final class Dialect implements CatalogRewriter.Context {
             }
             Optional<String> replacement = switch (lexeme.kind()) {
                 case PARAMETER -> typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
-                case STRING ->
-                    bytes.get(index)
-                            ? Optional.of(Casts.bytes(lexeme.value()))
-                            : Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end()));
+                case STRING -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end()));
                 default -> isFloat(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
             };
             if (replacement.isPresent()) {
@@ -171,49 +163,13 @@ final class Dialect implements CatalogRewriter.Context {
                 : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(operand.value(), MAX_PRECISION, scale));
     }
 
-    /** The places of the strings such as {@code '\x0102'} that have no cast, and stand where a parameter would be a {@code bytea}. */
-    private BitSet untypedBytes(Unrolled statement, List<Lexeme> lexemes, boolean isRead) {
-        int[] places = IntStream.range(0, lexemes.size())
-                .filter(at -> Casts.isHex(lexemes.get(at)) && Casts.of(lexemes, at) == null)
-                .toArray();
-        BitSet bytes = new BitSet();
-        if (places.length == 0) {
-            return bytes;
+    private String withBytes(String sql, Unrolled statement) {
+        if (!sql.contains("\\x")) {
+            return sql;
         }
-        // A long VALUES is too much to describe, and one row tells its columns' types.
-        ValueRows rows = ValueRows.of(lexemes);
-        boolean areWhole = !isRead && Arrays.stream(places).allMatch(at -> rows.columnOf(at) >= 0);
-        String sql = areWhole ? rows.withOneOpenRow(statement.sql()) : withOpenPlaces(statement.sql(), lexemes, places);
-        try {
-            List<ResultColumn> types = session.backend()
-                    .describe(new Statement.Sql(sql, 0, sql.length()), List.of(), isRead)
-                    .parameters();
-            for (int index = 0; index < places.length; index++) {
-                int parameter = areWhole ? rows.columnOf(places[index]) : index;
-                bytes.set(
-                        places[index],
-                        parameter < types.size() && Parameters.oidOf(types.get(parameter)) == PostgresType.BYTEA.oid());
-            }
-        } catch (PostgresException _) {
-            // No parameter can stand there, or the statement has a fault that it will report itself.
-        }
-        consulted = true;
-        return bytes;
-    }
-
-    /** The statement's own parameters become NULL, since one that DuckDB cannot type leaves all others without a type. */
-    private static String withOpenPlaces(String sql, List<Lexeme> lexemes, int[] places) {
-        StringBuilder open = new StringBuilder();
-        int copied = 0;
-        for (int at = 0; at < lexemes.size(); at++) {
-            Lexeme lexeme = lexemes.get(at);
-            int index = Arrays.binarySearch(places, at);
-            if (index >= 0 || lexeme.kind() == Lexeme.Kind.PARAMETER) {
-                open.append(sql, copied, lexeme.start()).append(index < 0 ? " (NULL) " : " $%d ".formatted(index + 1));
-                copied = lexeme.end();
-            }
-        }
-        return open.append(sql, copied, sql.length()).toString();
+        BareBytes strings = new BareBytes(sql);
+        consulted |= !strings.isEmpty();
+        return strings.isEmpty() ? sql : strings.respell(statement.values(), session.backend());
     }
 
     /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */

@@ -50,6 +50,10 @@ final class ValueRows {
         return columns[at];
     }
 
+    int width() {
+        return width;
+    }
+
     /** The statement with a single row of parameters. */
     String withOneOpenRow(String sql) {
         return IntStream.rangeClosed(1, width)
