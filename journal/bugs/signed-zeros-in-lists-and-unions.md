@@ -11,7 +11,10 @@
 **A second fix.** `Signs` goes through structs and maps too. A correlated subquery is bound beside its outer blocks' tables to learn its types, and
 a key that is a column loses its sign inside the items that use it.
 
-**Cost.** More bindings when such a statement is planned. Either sign is still possible in HAVING, in an expression on a computed key, in a
+**A third fix.** HAVING saw the sign that the items had lost, so it could keep or drop a group by where its rows lie. Its extremes and keys now lose it too,
+also through an alias: `NamesTest.zerosHaveNoSignInHaving`.
+
+**Cost.** More bindings when such a statement is planned. Either sign is still possible in an expression on a computed key, in a
 UNION type, and in a subquery that names an outer aggregate or alias. One DuckDB gives either there too.
 
 **Test.** `NamesTest.zerosHaveNoSignInListsOrOnASideOfAUnion`. It fails without the fix.

@@ -203,6 +203,14 @@ class KeysTest {
         sql(ADMIN, sql).ok();
         expect(false, sql(owner, "FROM together"));
         expect(false, sql(owner, "DESCRIBE together"));
+
+        sql(ADMIN, "CREATE VIEW above AS FROM together WHERE id = 4711").ok();
+        sql(ADMIN, "CREATE VIEW own AS FROM shown WHERE id = 815").ok();
+        String definitions = "SELECT definition FROM system.tables";
+        assertThat(sql(owner, definitions).ok().get("rows").toString())
+                .contains("815")
+                .doesNotContain("hidden", "4711");
+        assertThat(sql(ADMIN, definitions).ok().get("rows").toString()).contains("hidden", "4711");
     }
 
     @Test

@@ -260,6 +260,20 @@ class NamesTest {
     }
 
     @Test
+    void zerosHaveNoSignInHaving() {
+        rows("CREATE TABLE minus (k INTEGER, x DOUBLE)");
+        rows("INSERT INTO minus VALUES (1, '-0.0')");
+        for (String from : List.of("minus", "(FROM minus LIMIT 5)")) {
+            for (String sql : List.of(
+                    "SELECT min(x) FROM %s GROUP BY k HAVING NOT signbit(min(x))",
+                    "SELECT max(x) AS top FROM %s HAVING 1 / top > 0",
+                    "SELECT x FROM %s GROUP BY x HAVING x::TEXT = '0.0'")) {
+                assertThat(rows(sql.formatted(from))).as(sql, from).isEqualTo("[[0.0]]");
+            }
+        }
+    }
+
+    @Test
     void validStatementsOfRareFormsAreTaken() throws SQLException {
         both("CREATE TABLE amps (a INTEGER)", "INSERT INTO amps VALUES ('null'::JSON), ('{\"a\": null}' -> 'a'), (1)");
         for (String sql :

@@ -159,6 +159,11 @@ class ParameterValuesTest {
                         "2026-03-01 9:30:00 am",
                         "2026-03-01 9:30:00 PM"))
                 .isEqualTo("[[2026-03-01T00:30, 2026-03-01T09:30, 2026-03-01T21:30]]");
+        assertThat(rows(
+                        "SELECT count(*) FROM t WHERE tz = $1 AND tz > $2",
+                        "2026-03-01 12:00 PM",
+                        "2026-03-01 09:00 AM"))
+                .isEqualTo("[[1]]");
     }
 
     @Test

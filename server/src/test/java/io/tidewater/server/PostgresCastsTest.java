@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Parameters that the statement casts. */
 class PostgresCastsTest extends PostgresFixture {
@@ -167,6 +170,71 @@ class PostgresCastsTest extends PostgresFixture {
     @Test
     void anIntervalHasPostgresText() throws SQLException {
         assertThat(run("SELECT INTERVAL '14 months 20 days'")).containsExactly("1 year 2 mons 20 days");
+    }
+
+    @Test
+    void copyWritesIntervalsAndJsonAsAQueryDoes() throws SQLException, IOException {
+        StringWriter lines = new StringWriter();
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (SELECT INTERVAL 2 MONTH, '[1,]'::JSON) TO STDOUT", lines);
+        assertThat(lines).hasToString("2 mons\t[1]\n");
+    }
+
+    @Test
+    void jsonIsValidAndKeepsItsSpacesIfItWas() throws SQLException {
+        assertThat(run("SELECT '[1, 2,]'::JSON, '[1, \"ä,]\"]'::JSON")).containsExactly("[1,2]|[1, \"ä,]\"]");
+    }
+
+    @Test
+    void aParameterThatIsSelectedIntoAColumnHasItsType() throws SQLException {
+        run("CREATE TABLE dated (n INTEGER, day DATE)");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO dated SELECT 1, ?")) {
+            insert.setDate(1, Date.valueOf("2027-01-05"));
+            insert.execute();
+        }
+        assertThat(run("FROM dated")).containsExactly("1|2027-01-05");
+    }
+
+    @Test
+    void aWordAfterAParametersTimeMeansWhatItDoesInPostgres() throws SQLException {
+        run("CREATE TABLE worded (ts TIMESTAMP, tz TIMESTAMPTZ, note TEXT)");
+        withText("INSERT INTO worded (ts) VALUES (?)", "2027-07-05 02:00:00 PM");
+        withText("INSERT INTO worded (tz) VALUES (?)", "2027-07-05 11:00:00 BST");
+        withText("INSERT INTO worded (note) VALUES (?)", "2027-07-05 02:00:00 PM");
+        assertThat(run("SELECT max(ts), max(tz), max(note) FROM worded"))
+                .containsExactly("2027-07-05 14:00:00|2027-07-05 10:00:00+00|2027-07-05 02:00:00 PM");
+    }
+
+    @Test
+    void aNumberInParenthesesKeepsItsScaleAfterDistinct() throws SQLException {
+        assertThat(run("SELECT DISTINCT (1.23456)::numeric")).containsExactly("1.23456");
+    }
+
+    @Test
+    void bareBytesAreFoundBesideArithmeticOnAParameter() throws SQLException {
+        String sql = "SELECT from_hex('0102') = '\\x0102' AND now() > ? - interval '1 day'";
+        try (PreparedStatement select = connection.prepareStatement(sql)) {
+            select.setObject(1, OffsetDateTime.parse("2020-01-05T01:00+02:00"));
+            assertThat(rows(select.executeQuery())).containsExactly("t");
+        }
+    }
+
+    /** These are the queries of psql's command that shows a view. */
+    @Test
+    void aViewsDefinitionIsFoundAsPsqlAsksForIt() throws SQLException {
+        run("CREATE TABLE viewed (n INTEGER)");
+        run("CREATE VIEW viewing AS FROM viewed");
+        String oid =
+                run("SELECT 'viewing'::pg_catalog.regclass::pg_catalog.oid").getFirst();
+        assertThat(run(
+                        "SELECT nspname, relname, relkind, pg_catalog.pg_get_viewdef(c.oid, true), pg_catalog.array_remove("
+                                + "pg_catalog.array_remove(c.reloptions,'check_option=local'),'check_option=cascaded') AS reloptions,"
+                                + " CASE WHEN 'check_option=local' = ANY (c.reloptions) THEN 'LOCAL'::text ELSE NULL END AS checkoption"
+                                + " FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_namespace n ON c.relnamespace = n.oid WHERE c.oid = "
+                                + oid))
+                .containsExactly("public|viewing|v|FROM viewed|null|null");
     }
 
     /** Like asyncpg, this client asks for the types once. */

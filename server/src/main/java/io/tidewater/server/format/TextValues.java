@@ -142,10 +142,15 @@ public final class TextValues {
         String offset = ABBREVIATIONS.get(word);
         if (word.equals("AM") || word.equals("PM")) {
             int hour = Integer.parseInt(time.substring(0, time.indexOf(':')).replaceFirst("(?s).*\\D", ""));
-            if (word.equals("AM") ? hour != 12 : hour >= 12) {
-                return text;
-            }
-            offset = word.equals("AM") ? "+12" : "-12";
+            int shift = word.equals("AM") ? (hour == 12 ? -12 : 0) : (hour < 12 ? 12 : 0);
+            // Only a time with an offset is parsed, so it is given one, which is then taken back.
+            return asParameter(time + "+01") instanceof TimeText(String _, String early) && early != null
+                    ? new TimeText(
+                            text,
+                            Instant.parse(early)
+                                    .plus(1L + shift, ChronoUnit.HOURS)
+                                    .toString())
+                    : text;
         }
         return new TimeText(
                 text, offset != null && asParameter(time + offset) instanceof TimeText known ? known.inUtc() : null);

@@ -10,7 +10,9 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -47,7 +49,7 @@ final class UnsignedZeros {
     }
 
     private Query inWhole(Query block, Outside outside) {
-        Query inner = inSubqueries(block, outside, false);
+        Query inner = inHaving(inSubqueries(block, outside, false), outside);
         Query changed = inItems(inner, outside);
         boolean chooses = chooses(block);
         List<ResultColumn> columns = chooses || !changed.equals(inner) ? columnsOf(block, outside) : List.of();
@@ -87,6 +89,41 @@ final class UnsignedZeros {
                         select,
                         keys,
                         node -> unsigned(node, types.get(types.size() - chosen.size() + chosen.indexOf(node)))));
+    }
+
+    /** HAVING sees the extremes and the keys as the items show them, also through their aliases. */
+    private Query inHaving(Query block, Outside outside) {
+        if (!(block.body() instanceof Select select) || select.having() == null) {
+            return block;
+        }
+        Map<Expr, Expr> meanings = new HashMap<>();
+        for (Item item : select.items()) {
+            boolean namesKey = select.groupBy().keys().stream()
+                    .flatMap(key -> key.nodes(Expr.Name.class))
+                    .anyMatch(name -> Identifiers.same(name.path().getLast(), item.name()));
+            if (!item.name().isEmpty() && !namesKey && isExtreme(item.value())) {
+                meanings.put(Expr.Name.of(item.name()), item.value());
+            }
+        }
+        List<Expr> keys = Stream.concat(keyColumns(select).stream(), meanings.keySet().stream())
+                .toList();
+        List<Expr> chosen = new ArrayList<>();
+        inParts(select.having(), keys, node -> {
+            chosen.add(node);
+            return node;
+        });
+        List<Item> probe = Stream.concat(
+                        select.items().stream(),
+                        chosen.stream().map(node -> Item.of(meanings.getOrDefault(node, node))))
+                .toList();
+        List<ResultColumn> types =
+                chosen.isEmpty() ? List.of() : columnsOf(block.withBody(select.withItems(probe)), outside);
+        return types.isEmpty()
+                ? block
+                : block.withBody(select.withHaving(inParts(
+                        select.having(),
+                        keys,
+                        node -> unsigned(node, types.get(types.size() - chosen.size() + chosen.indexOf(node))))));
     }
 
     /** Replaces the extremes and the keys that are parts of items. */

@@ -163,7 +163,7 @@ final class Variants {
         if (operands.size() != 2 || operands.getLast().contains(Variants::suitsNoLambda)) {
             return node;
         }
-        Expr part = node.mapChildren(operand -> operand == operands.getFirst() ? WHOLE : operand);
+        Expr part = node.mapChildren(operand -> operand.equals(operands.getFirst()) ? WHOLE : operand);
         Expr parts = Expr.Call.of(
                 "list_transform", Expr.Call.of("list_value", operands.getFirst()), Operator.LAMBDA.of(WHOLE, part));
         return Expr.Call.of("list_aggr", parts, Expr.Literal.of("first"));

@@ -10,12 +10,15 @@ import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
+import io.tidewater.sql.statement.Command.ObjectKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,7 @@ final class CatalogTables {
                 "tables",
                 "name TEXT, kind TEXT, table_name TEXT, table_id BIGINT, partitions INTEGER, schema_version INTEGER,"
                         + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT",
-                (access, _) -> names.all(access).stream().map(CatalogTables::tableRow));
+                (access, _) -> names.all(access).stream().map(entry -> tableRow(entry, access)));
     }
 
     SystemTable droppedTables() {
@@ -103,7 +106,7 @@ final class CatalogTables {
         return rows.stream();
     }
 
-    private static List<@Nullable Object> tableRow(Entry entry) {
+    private List<@Nullable Object> tableRow(Entry entry, Access access) {
         TableDefinition table = entry.table();
         return Arrays.asList(
                 entry.name(),
@@ -117,9 +120,23 @@ final class CatalogTables {
                 table.retentionMillis() == 0 ? null : table.retentionMillis(),
                 switch (entry.kind()) {
                     case VIEW -> entry.view().sql();
-                    case PLAIN_VIEW -> entry.plainView().sql();
+                    case PLAIN_VIEW ->
+                        mayReadSources(entry, access, new HashSet<>())
+                                ? entry.plainView().sql()
+                                : null;
                     case TABLE, INDEX -> indexedColumn(entry);
                 });
+    }
+
+    /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */
+    private boolean mayReadSources(Entry view, Access access, Set<String> seen) {
+        return view.plainView().sources().stream()
+                .allMatch(name -> !seen.add(name)
+                        || names.findKnown(name)
+                                .map(source -> access.allows(Access.Right.READ, source.table())
+                                        && (source.kind() != ObjectKind.PLAIN_VIEW
+                                                || mayReadSources(source, access, seen)))
+                                .orElseGet(() -> access.allows(Access.Right.READ, name)));
     }
 
     private static List<@Nullable Object> droppedRow(TableDefinition table) {

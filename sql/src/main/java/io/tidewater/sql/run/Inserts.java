@@ -107,7 +107,7 @@ final class Inserts {
                         row -> pairs(row::get, columns).stream()
                                 .filter(Expr.Cast.class::isInstance)
                                 .toList())
-                .orElse(source);
+                .orElseGet(() -> withTypedItems(source, columns));
         return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
     }
 
@@ -193,6 +193,24 @@ final class Inserts {
                     new Relation.Values(values.rows().stream().map(change).toList(), values.alias()))));
         }
         return Optional.empty();
+    }
+
+    /** A parameter that is a whole item has its column's type, unless a star hides which column that is. */
+    private static Query withTypedItems(Query source, List<Column> columns) {
+        if (!(source.body() instanceof Select select)
+                || select.items().size() != columns.size()
+                || select.items().stream().anyMatch(item -> item.value().contains(Expr.Star.class::isInstance))) {
+            return source;
+        }
+        List<Item> items = new ArrayList<>();
+        for (Item item : select.items()) {
+            String type = columns.get(items.size()).type().toString();
+            items.add(
+                    item.value() instanceof Expr.Parameter
+                            ? new Item(Expr.Cast.of(item.value(), type), item.name())
+                            : item);
+        }
+        return source.withBody(select.withItems(items));
     }
 
     private static String converting(String sql, List<Column> columns) {

@@ -65,6 +65,10 @@ public record Select(
         return new Select(distinctOn, items, from, where, other, having, qualify, sample);
     }
 
+    public Select withHaving(Expr other) {
+        return new Select(distinctOn, items, from, where, groupBy, other, qualify, sample);
+    }
+
     public Select mapExpressions(UnaryOperator<Expr> change) {
         return new Select(
                 distinctOn == null ? null : distinctOn.stream().map(change).toList(),

@@ -24,8 +24,20 @@ final class Casts {
     static final int BARE_SCALE = 3;
 
     private static final int MAX_DIGITS = 38;
-    private static final List<String> BEFORE_OPERAND =
-            List.of("select", "where", "and", "or", "not", "between", "when", "then", "else", "having", "by");
+    private static final List<String> BEFORE_OPERAND = List.of(
+            "select",
+            "distinct",
+            "case",
+            "where",
+            "and",
+            "or",
+            "not",
+            "between",
+            "when",
+            "then",
+            "else",
+            "having",
+            "by");
 
     private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");

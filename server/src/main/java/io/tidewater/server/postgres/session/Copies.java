@@ -9,6 +9,7 @@ import io.tidewater.server.postgres.copy.CopyDecoder;
 import io.tidewater.server.postgres.copy.CopyEncoder;
 import io.tidewater.server.postgres.copy.CopyFormat;
 import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.MessageReader;
@@ -17,6 +18,7 @@ import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** The exchanges of COPY, in both directions. Each returns the number of rows. */
@@ -58,9 +60,11 @@ final class Copies {
             if (encoder.hasHeader()) {
                 out.send('d', body -> encoder.writeHeader(rows.columns(), body));
             }
+            List<PostgresType> types =
+                    rows.columns().stream().map(PostgresType::of).toList();
             long count = 0;
             for (; rows.advance(); count++) {
-                out.send('d', body -> encoder.write(rows.vectors(), rows.row(), body));
+                out.send('d', body -> encoder.write(types, rows.vectors(), rows.row(), body));
             }
             out.send('c');
             return count;

@@ -57,7 +57,8 @@ public final class BinaryFormat {
             case TIMESTAMP, TIMESTAMPTZ -> out.writeLong(rebase(column.longAt(row), EPOCH_MICROS, Long.MAX_VALUE));
             case TIME, INTERVAL -> writeInterval(column.textAt(row), type == PostgresType.INTERVAL, out);
             case UUID -> out.writeLong(column.longAt(2 * row + 1)).writeLong(column.longAt(2 * row));
-            case BYTEA, TEXT, JSON, NAME, BPCHAR, VARCHAR -> TextFormat.copy(column.sliceAt(row), out);
+            case JSON -> TextFormat.write(type, column, row, out);
+            case BYTEA, TEXT, NAME, BPCHAR, VARCHAR -> TextFormat.copy(column.sliceAt(row), out);
         }
     }
 

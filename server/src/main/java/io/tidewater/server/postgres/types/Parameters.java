@@ -30,6 +30,8 @@ public final class Parameters {
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
+    private static final Pattern HALF_OF_DAY = Pattern.compile("(?i) [AP]M$");
+
     private Parameters() {}
 
     /** {@code inferredOid} plans the statement, so it is asked only when the bytes cannot be read without it. */
@@ -44,7 +46,10 @@ public final class Parameters {
         }
         String text = Message.decode(bytes);
         boolean ambiguous = declaredOid == UNSPECIFIED
-                && (text.startsWith("\\x") || text.startsWith("{") || withOffset(text) != null);
+                && (text.startsWith("\\x")
+                        || text.startsWith("{")
+                        || withOffset(text) != null
+                        || withWord(text) != null);
         int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
         if (declaredOid == PostgresType.TIMESTAMPTZ.oid()
                 && TextValues.asParameter(text) instanceof TimeText(String _, String inUtc)
@@ -117,10 +122,18 @@ public final class Parameters {
             case NUMERIC -> shortened(parseDecimal(text.strip()));
             case BYTEA -> TextFormat.parseBytes(text);
             case DATE, TIMESTAMP -> {
+                String meant = withWord(text);
+                if (meant != null && HALF_OF_DAY.matcher(text).find()) {
+                    yield meant.replace("Z", "");
+                }
                 Matcher zoned = withOffset(text);
                 yield zoned == null ? text : zoned.group(1);
             }
             case TIMESTAMPTZ -> {
+                String meant = withWord(text);
+                if (meant != null) {
+                    yield meant;
+                }
                 Matcher zoned = withOffset(text);
                 yield zoned == null || zoned.end(1) > DATE_CHARS
                         ? text
@@ -142,6 +155,15 @@ public final class Parameters {
             case "f", "false", "n", "no", "off", "0" -> false;
             default -> throw new IllegalArgumentException("expected true or false");
         };
+    }
+
+    /** In UTC, a time that ends in a word which DuckDB would ignore or misread, such as PM or BST. */
+    private static @Nullable String withWord(String text) {
+        return !text.isEmpty()
+                        && Character.isLetter(text.charAt(text.length() - 1))
+                        && TextValues.asParameter(text) instanceof TimeText time
+                ? time.inUtc()
+                : null;
     }
 
     private static @Nullable Matcher withOffset(String text) {

@@ -1,7 +1,6 @@
 package io.tidewater.server.postgres.types;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.MessageWriter;
@@ -64,11 +63,8 @@ public final class RowEncoder {
             }
             if (binary[index]) {
                 BinaryFormat.write(types[index], vectors[index], row, out);
-            } else if (types[index] == PostgresType.INTERVAL) {
-                // PostgreSQL writes "1 mon" and "2 mons", and drivers read no further than they know.
-                ByteBufUtil.writeAscii(out, vectors[index].textAt(row).replace(" month", " mon"));
             } else {
-                TextFormat.write(vectors[index], row, out);
+                TextFormat.write(types[index], vectors[index], row, out);
             }
             out.setInt(lengthAt, out.writerIndex() - lengthAt - 4);
         }

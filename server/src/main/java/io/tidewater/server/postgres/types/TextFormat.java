@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.server.format.StrictJson;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -21,7 +22,16 @@ public final class TextFormat {
     private TextFormat() {}
 
     /** Writes a value that is not null into a buffer on the heap. */
-    public static void write(ColumnVector column, int row, ByteBuf out) {
+    public static void write(PostgresType type, ColumnVector column, int row, ByteBuf out) {
+        switch (type) {
+            // PostgreSQL writes "1 mon" and "2 mons", and drivers read no further than they know.
+            case INTERVAL -> ascii(column.textAt(row).replace(" month", " mon"), out);
+            case JSON -> out.writeCharSequence(StrictJson.keepingValid(column.textAt(row)), UTF_8);
+            default -> write(column, row, out);
+        }
+    }
+
+    private static void write(ColumnVector column, int row, ByteBuf out) {
         switch (column.type().kind()) {
             case BOOLEAN -> out.writeByte(column.booleanAt(row) ? 't' : 'f');
             case INTEGER -> whole(column.intAt(row), out);

@@ -73,5 +73,6 @@ quote_ident = CASE WHEN regexp_full_match($1, '[a-z_][a-z0-9_]*')
   THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
 parse_ident = regexp_extract_all(replace($1, '"', ''), '[^.]+');
 json_build_object = json_object($0);
+array_remove = list_filter($1, lambda kept_element: kept_element IS DISTINCT FROM $2);
 array_lower = CASE WHEN len($1) > 0 THEN 1 END;
 array_upper = nullif(len($1), 0);
