@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.testing.LakeCluster;
@@ -215,10 +216,24 @@ class UpkeepTest {
     }
 
     @Test
-    void anUploadThatIsHeldPastItsCondemnationIsSealedAgain() {
+    void anUploadThatOutlastsSeveralSweepsIsCommitted() {
         start(Tables.readings(3));
-        CompletableFuture<String> uploaded = new CompletableFuture<>();
         CompletableFuture<Void> release = new CompletableFuture<>();
+        String key = holdAnUpload(release);
+        // The sweeps that find and delete these have seen the held file too.
+        for (int nonce = 0; nonce < 3; nonce++) {
+            String stray = Keys.root(Tables.ID, new CommitId(0, nonce));
+            cluster.store.put(stray, new byte[1], deadline());
+            await("a stray object is deleted", () -> cluster.store.keys(stray).isEmpty());
+        }
+        release.complete(null);
+
+        cluster.awaitDurable();
+        assertThat(cluster.currentFiles()).extracting(DataFile::key).contains(key);
+    }
+
+    private String holdAnUpload(CompletableFuture<Void> release) {
+        CompletableFuture<String> uploaded = new CompletableFuture<>();
         cluster.store.afterPut = key -> {
             if (key.contains("/data/") && uploaded.complete(key)) {
                 release.join();
@@ -226,7 +241,17 @@ class UpkeepTest {
         };
         cluster.write(1, 1, 2, 3);
         cluster.sealNow();
-        String key = deadline().await(uploaded);
+        return deadline().await(uploaded);
+    }
+
+    @Test
+    void anUploadThatIsHeldPastItsCondemnationIsSealedAgain() {
+        start(Tables.readings(3));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        String key = holdAnUpload(release);
+        // The committer then no longer asks that node about its uploads.
+        cluster.setState(1, Member.State.GONE);
+        cluster.publish();
         await("the held file is deleted", () -> !dataKeys().contains(key));
         release.complete(null);
         cluster.awaitDurable();

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class SealWriter implements AutoCloseable {
     private static final long RETRY_MILLIS = 500;
 
-    /** Someone is likely to be waiting for a file as small as this. */
-    private static final long URGENT_BYTES = 4 << 20;
-
     /** With the others that are pinned at once, a seal's records stay within about a step of the node's memory. */
     private static final int STEP_BYTES_PER_RECORD = 1_280;
 
@@ -54,7 +51,7 @@ public final class SealWriter implements AutoCloseable {
     private final ParquetFiles parquet;
     private final FileCache cache;
     private final Uploader uploader;
-    private final UploadTurns turns = new UploadTurns(Threads::nowMillis);
+    private final RunningUploads uploads = new RunningUploads(Threads::nowMillis);
     private final Threads encoders;
     private final LongAdder files;
     private final LongAdder rows;
@@ -68,6 +65,7 @@ public final class SealWriter implements AutoCloseable {
         this.encoders = Threads.platform("lake-seal", encoderCount);
         this.places = new Semaphore(encoderCount + 1, true);
         this.maxRecords = Math.max(1, node.memory().stepBytes() / STEP_BYTES_PER_RECORD);
+        uploads.serveOn(node.peers());
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
@@ -143,17 +141,18 @@ public final class SealWriter implements AutoCloseable {
 
     /** Whether the store takes this node's seals too slowly. */
     public boolean isBehind() {
-        return turns.isNarrow();
+        return uploads.isNarrow();
     }
 
     private DataFile upload(
             long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
-        ObjectStore.Priority priority =
-                written.sizeBytes() <= URGENT_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+        ObjectStore.Priority priority = written.sizeBytes() <= RunningUploads.URGENT_BYTES
+                ? ObjectStore.Priority.URGENT
+                : ObjectStore.Priority.BACKLOG;
         Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
         while (true) {
             try {
-                return priority == ObjectStore.Priority.URGENT ? upload.get() : turns.run(written.sizeBytes(), upload);
+                return uploads.run(tableId, basis.getAsLong(), written.sizeBytes(), upload);
             } catch (TidewaterException e) {
                 if (!e.code().isTransient() || !wanted.getAsBoolean()) {
                     throw e;

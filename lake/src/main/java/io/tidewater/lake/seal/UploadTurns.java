@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Lets a node's large uploads run side by side while the store keeps up, and one at a time, in order, while it does
+ * Lets uploads run side by side while the store keeps up, and one at a time, in order, while it does
  * not. Sharing a narrow link would make them all late, and socket buffers then hide their progress for so long that
  * they time out.
  */

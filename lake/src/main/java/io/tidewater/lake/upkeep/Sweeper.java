@@ -9,6 +9,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.seal.RunningUploads;
 import io.tidewater.spi.task.Task;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -66,6 +67,14 @@ final class Sweeper implements AutoCloseable {
                 .mapToLong(key -> Math.min(Keys.version(key) + 1, oldestRunningBasis.getAsLong()))
                 .max()
                 .orElse(0);
+        if (condemnBelow > version.root().condemnedBelow()) {
+            // On a narrow link a seal's upload outlasts several sweeps. Refused, it would be the next one's stray
+            // object.
+            condemnBelow = Math.min(
+                    condemnBelow,
+                    RunningUploads.oldestBasis(
+                            duty.node().peers(), duty.cluster().state(), duty.tableId()));
+        }
         suspects = unnamed;
         if (version.version() != sweptVersion) {
             sweptVersion = version.version();

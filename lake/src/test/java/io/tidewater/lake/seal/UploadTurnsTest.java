@@ -2,10 +2,13 @@ package io.tidewater.lake.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -34,12 +37,33 @@ class UploadTurnsTest {
         rest.forEach(end -> end.complete(null));
     }
 
-    /** Returns what ends the upload, once that runs or waits for its turn. */
+    @Test
+    void smallUploadsWaitOnlyForLateOnesOfTheirTable() throws InterruptedException {
+        RunningUploads uploads = new RunningUploads(nowMillis::get);
+        List<CompletableFuture<Void>> ends = new ArrayList<>();
+        ends.add(upload("large", work -> uploads.run(1, 0, 20 << 20, work)));
+        ends.add(upload("late", work -> uploads.run(1, 0, 1 << 20, work)));
+        nowMillis.set(60_000);
+        ends.add(upload("next", work -> uploads.run(1, 0, 1 << 20, work)));
+        ends.add(upload("tiny", work -> uploads.run(1, 0, 1 << 10, work)));
+        ends.add(upload("another table's", work -> uploads.run(2, 0, 1 << 20, work)));
+        assertThat(started).containsExactly("large", "late", "tiny", "another table's");
+
+        ends.get(1).complete(null);
+        awaitStarted(5);
+        ends.forEach(end -> end.complete(null));
+    }
+
     private CompletableFuture<Void> upload(String name) throws InterruptedException {
+        return upload(name, work -> turns.run(20 << 20, work));
+    }
+
+    /** Returns what ends the upload, once that runs or waits for its turn. */
+    private CompletableFuture<Void> upload(String name, Consumer<Supplier<Void>> runner) throws InterruptedException {
         CompletableFuture<Void> end = new CompletableFuture<>();
         Thread thread = Thread.ofPlatform()
                 .daemon()
-                .start(() -> turns.run(20 << 20, () -> {
+                .start(() -> runner.accept(() -> {
                     started.add(name);
                     return end.join();
                 }));

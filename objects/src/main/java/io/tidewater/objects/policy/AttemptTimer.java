@@ -21,6 +21,10 @@ final class AttemptTimer {
         deadline = callers.atMostMillis(timeoutMillis);
     }
 
+    void restart() {
+        deadline = callers.atMostMillis(timeoutMillis);
+    }
+
     Deadline deadline() {
         long bytes = sentBytes.getAsLong();
         if (bytes != seenBytes) {

@@ -1,6 +1,8 @@
 package io.tidewater.objects.policy;
 
 import io.tidewater.core.Deadline;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -14,11 +16,15 @@ final class HealthMonitor {
     /** A slow probe is left running, since its answer still shows that the store is up, but is joined by another. */
     private static final long PROBE_PATIENCE_MILLIS = 1_000;
 
+    /** Beyond this many the oldest is given up, since a socket has no timeout of its own. */
+    private static final int MAX_PROBES = 60;
+
     private final StoreHealth health = new StoreHealth();
     private final Runnable probe;
     private final Runnable onOutage;
     private final ExecutorService executor;
     private long failedAttempts;
+    private long outages;
     private volatile boolean down;
     private volatile String lastFailure = "";
 
@@ -30,6 +36,10 @@ final class HealthMonitor {
 
     boolean isDown() {
         return down;
+    }
+
+    synchronized long outages() {
+        return outages;
     }
 
     synchronized void timed(long millis) {
@@ -92,9 +102,15 @@ final class HealthMonitor {
 
     /** Runs until it is interrupted. */
     Void probeWhileInDoubt() throws InterruptedException {
+        Deque<Future<?>> probes = new ArrayDeque<>();
         while (true) {
             awaitDoubt();
+            probes.removeIf(Future::isDone);
+            if (probes.size() == MAX_PROBES) {
+                probes.removeFirst().cancel(true);
+            }
             Future<?> attempt = executor.submit(this::probeOnce);
+            probes.add(attempt);
             Deadline patience = Deadline.afterMillis(PROBE_PATIENCE_MILLIS);
             do {
                 TimeUnit.MILLISECONDS.sleep(PROBE_INTERVAL_MILLIS);
@@ -131,6 +147,7 @@ final class HealthMonitor {
         down = !down;
         if (down) {
             LOG.warn("The object store is down: {}", lastFailure);
+            outages++;
             onOutage.run();
         } else {
             LOG.info("The object store is back");

@@ -7,15 +7,10 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.objects.policy.AttemptFailure.Kind;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.objects.ObjectStore.Priority;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -50,8 +45,14 @@ public final class StorePolicy implements AutoCloseable {
         READ,
         /** Retried, so it must be safe to apply twice. It waits out an outage, and is hedged if small and urgent. */
         WRITE,
+        /** A write of a file. The deadline ends its retries, but not an attempt that is under way: see {@link UploadPace}. */
+        UPLOAD,
         /** Sent at most once. */
-        ONCE
+        ONCE;
+
+        private boolean isRetriedWrite() {
+            return this == WRITE || this == UPLOAD;
+        }
     }
 
     /**
@@ -72,6 +73,7 @@ public final class StorePolicy implements AutoCloseable {
     private final Hedging largeReads = new Hedging();
     private final Hedging smallWrites = new Hedging();
     private final Hedging largeWrites = new Hedging();
+    private final UploadPace pace = new UploadPace();
     private final Map<Kind, LongAdder> failures = new EnumMap<>(Kind.class);
     private final long attemptTimeoutMillis;
     private final RequestGate gate;
@@ -165,7 +167,7 @@ public final class StorePolicy implements AutoCloseable {
         if (!health.isDown()) {
             return;
         }
-        boolean patient = request.mode() == Mode.WRITE;
+        boolean patient = request.mode().isRetriedWrite();
         if (!(patient ? health.awaitUp(deadline) : health.awaitNews(deadline.atMostMillis(RECOVERY_GRACE_MILLIS)))) {
             throw unavailable(request, "it is down: " + health.lastFailure(), null);
         }
@@ -178,41 +180,44 @@ public final class StorePolicy implements AutoCloseable {
     private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        AttemptTimer patience = new AttemptTimer(request.sentBytes(), callers, timeoutMillis);
+        boolean upload = request.mode() == Mode.UPLOAD;
+        AttemptTimer patience = new AttemptTimer(request.sentBytes(), upload ? never() : callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
-        CompletionService<T> finished = new ExecutorCompletionService<>(executor);
-        List<Future<T>> sent = new ArrayList<>();
         boolean hedged = false;
-        try {
-            sent.add(send(request, finished));
+        try (Copies<T> copies = new Copies<>(executor, request.attempt()::get)) {
+            send(copies);
             Future<T> first = null;
             if (hedging != null && hedging.delayMillis() < STALL_MILLIS) {
                 Deadline deadline = patience.deadline();
-                first = poll(finished, deadline.atMostMillis(hedging.delayMillis()));
+                first = copies.await(deadline.atMostMillis(hedging.delayMillis()));
                 hedged = first == null && !deadline.hasPassed() && hedging.trySpend() && gate.tryEnter(priority);
                 if (hedged) {
                     (read ? hedgedReads : hedgedWrites).increment();
-                    sent.add(send(request, finished));
+                    send(copies);
                 }
             }
-            T answer = firstAnswer(first, finished, sent.size(), patience, read);
+            if (first == null) {
+                first = upload ? awaitUpload(request, copies, patience) : awaitAnswer(copies, patience, read);
+            }
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            if (upload) {
+                pace.record(request.sizeBytes(), millis);
+            }
             if (hedging != null) {
                 hedging.record(millis);
             }
             health.timed(millis);
             health.answered();
             gate.adjust(RequestWindow::succeeded);
-            return answer;
+            return first.resultNow();
         } catch (AttemptFailure failure) {
             // A caller's short deadline says nothing about the store.
-            if (failure.kind() != Kind.TIMED_OUT || !callers.hasPassed()) {
+            if (failure.kind() != Kind.TIMED_OUT || upload || !callers.hasPassed()) {
                 note(failure);
             }
             throw failure;
         } finally {
-            sent.forEach(copy -> copy.cancel(true));
             if (hedged) {
                 gate.leave();
             }
@@ -225,8 +230,9 @@ public final class StorePolicy implements AutoCloseable {
         if (request.mode() == Mode.READ) {
             return sizeBytes <= SMALL_BYTES ? smallReads : largeReads;
         }
-        if (request.mode() == Mode.WRITE
+        if (request.mode().isRetriedWrite()
                 && priority == Priority.URGENT
+                && pace.expectedMillis(sizeBytes) < STALL_MILLIS
                 && sizeBytes > 0
                 && sizeBytes <= MAX_HEDGED_WRITE_BYTES) {
             return sizeBytes <= SMALL_BYTES ? smallWrites : largeWrites;
@@ -234,37 +240,67 @@ public final class StorePolicy implements AutoCloseable {
         return null;
     }
 
-    private <T> Future<T> send(Request<T> request, CompletionService<T> finished) {
+    private void send(Copies<?> copies) {
         attempts.increment();
-        return finished.submit(request.attempt()::get);
+        copies.send();
     }
 
-    private <T> T firstAnswer(
-            @Nullable Future<T> alreadyFinished,
-            CompletionService<T> finished,
-            int copies,
-            AttemptTimer patience,
-            boolean endsInOutage)
+    private <T> Future<T> awaitAnswer(Copies<T> copies, AttemptTimer patience, boolean endsInOutage)
             throws InterruptedException {
-        Future<T> next = alreadyFinished;
-        for (int left = copies; ; left--, next = null) {
-            while (next == null) {
-                next = poll(finished, patience.deadline().atMostMillis(STALL_MILLIS));
-                if (next == null) {
-                    health.stalled();
-                    if (patience.deadline().hasPassed() || (endsInOutage && health.isDown())) {
-                        throw new AttemptFailure(Kind.TIMED_OUT, "it did not answer in time", null);
-                    }
-                }
+        while (true) {
+            Future<T> answered = copies.await(patience.deadline().atMostMillis(STALL_MILLIS));
+            if (answered != null) {
+                return answered;
             }
-            try {
-                return next.get();
-            } catch (ExecutionException e) {
-                if (left == 1) {
-                    throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
-                }
+            health.stalled();
+            if (patience.deadline().hasPassed() || (endsInOutage && health.isDown())) {
+                throw timedOut();
             }
         }
+    }
+
+    /** An upload that is overdue is joined by a second copy, and not replaced, unless an outage explains its silence. */
+    private <T> Future<T> awaitUpload(Request<T> request, Copies<T> copies, AttemptTimer patience)
+            throws InterruptedException {
+        long startMillis = Deadline.nowMillis();
+        long outages = health.outages();
+        Deadline usual = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
+        Deadline grace = null;
+        while (true) {
+            Future<T> answered = copies.await(Deadline.afterMillis(STALL_MILLIS));
+            if (answered != null) {
+                return answered;
+            }
+            health.stalled();
+            if (!patience.deadline().hasPassed()) {
+                continue;
+            }
+            if (health.isDown() || health.outages() != outages) {
+                throw timedOut();
+            }
+            if (!usual.hasPassed()) {
+                continue;
+            }
+            if (grace == null) {
+                grace = Deadline.afterMillis(UploadPace.graceMillis(request.sizeBytes()));
+            } else if (grace.hasPassed()) {
+                pace.record(request.sizeBytes(), Deadline.nowMillis() - startMillis);
+                throw timedOut();
+            }
+            if (copies.count() == 1) {
+                hedgedWrites.increment();
+                send(copies);
+                patience.restart();
+            }
+        }
+    }
+
+    private static Deadline never() {
+        return Deadline.afterMillis(Long.MAX_VALUE);
+    }
+
+    private static AttemptFailure timedOut() {
+        return new AttemptFailure(Kind.TIMED_OUT, "it did not answer in time", null);
     }
 
     private void note(AttemptFailure failure) {
@@ -273,11 +309,6 @@ public final class StorePolicy implements AutoCloseable {
         if (failure.kind() == Kind.THROTTLED || failure.kind() == Kind.TIMED_OUT) {
             gate.adjust(window -> window.pushedBack(System.nanoTime()));
         }
-    }
-
-    private static <T> @Nullable Future<T> poll(CompletionService<T> finished, Deadline deadline)
-            throws InterruptedException {
-        return finished.poll(deadline.remainingMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static void pause(long atMostMillis, Deadline deadline) throws InterruptedException {

@@ -21,13 +21,31 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 /** Streams one file to the store: in one PUT, or in parts that are sent side by side and retried one by one. */
 record FileUpload(
-        S3Calls calls, StorePolicy policy, Priority priority, String key, CheckedFile file, Deadline deadline) {
+        S3Calls calls,
+        StorePolicy policy,
+        Priority priority,
+        String key,
+        CheckedFile file,
+        Supplier<Deadline> deadlines) {
     private static final Logger LOG = LoggerFactory.getLogger(FileUpload.class);
     private static final long MAX_SINGLE_PUT_BYTES = 32 << 20;
     private static final long PART_BYTES = 16 << 20;
     private static final int MAX_PARTS = 10_000;
     private static final int PARTS_AT_ONCE = 4;
     private static final long ABORT_MILLIS = 60_000;
+
+    /** Only background work is cut off at its deadline. Otherwise each request has that long, however slow the link. */
+    static FileUpload of(
+            S3Calls calls, StorePolicy policy, Priority priority, String key, CheckedFile file, Deadline deadline) {
+        long millis = deadline.remainingMillis();
+        return new FileUpload(
+                calls,
+                policy,
+                priority,
+                key,
+                file,
+                () -> priority == Priority.BACKGROUND ? deadline : Deadline.afterMillis(millis));
+    }
 
     void run() {
         if (file.sizeBytes() <= MAX_SINGLE_PUT_BYTES) {
@@ -78,13 +96,14 @@ record FileUpload(
     }
 
     private <T> T write(long bytes, Supplier<T> attempt) {
-        return policy.perform(new Request<>(Mode.WRITE, "write " + key, bytes, attempt), priority, deadline);
+        return policy.perform(new Request<>(Mode.WRITE, "write " + key, bytes, attempt), priority, deadlines.get());
     }
 
     private <T> T send(FilePart part, Function<RequestBody, T> request) {
         AtomicLong sentBytes = new AtomicLong();
         Supplier<T> attempt = () -> part.send(sentBytes, request);
+        Mode mode = priority == Priority.BACKGROUND ? Mode.WRITE : Mode.UPLOAD;
         return policy.perform(
-                new Request<>(Mode.WRITE, "write " + key, part.length(), attempt, sentBytes::get), priority, deadline);
+                new Request<>(mode, "write " + key, part.length(), attempt, sentBytes::get), priority, deadlines.get());
     }
 }

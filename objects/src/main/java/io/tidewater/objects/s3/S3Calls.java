@@ -35,7 +35,6 @@ import software.amazon.awssdk.services.sts.model.StsException;
 /** Single attempts at S3's calls. Each returns a definite answer, or throws {@link AttemptFailure}. */
 final class S3Calls implements AutoCloseable {
     private static final String PROBE_KEY = "probe-for-a-key-that-is-never-written";
-    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(60);
     private static final int CONNECTIONS_FOR_PROBES = 64;
     private static final Set<String> PASSING_CLIENT_ERRORS =
             Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "OperationAborted");
@@ -72,8 +71,10 @@ final class S3Calls implements AutoCloseable {
                         // A conditional PUT that the SDK repeats gets 412 from its own first attempt.
                         .retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(settings.get(StoreSettings.MAX_REQUESTS) + CONNECTIONS_FOR_PROBES)
-                        .socketTimeout(SOCKET_TIMEOUT)
+                        // An overdue upload has a second copy.
+                        .maxConnections(2 * settings.get(StoreSettings.MAX_REQUESTS) + CONNECTIONS_FOR_PROBES)
+                        // The policy says when a request is given up.
+                        .socketTimeout(Duration.ZERO)
                         .connectionMaxIdleTime(Duration.ofSeconds(20))
                         .expectContinueEnabled(false)
                         .proxyConfiguration(ProxyConfiguration.builder()

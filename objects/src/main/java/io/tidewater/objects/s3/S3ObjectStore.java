@@ -54,7 +54,7 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
 
     @Override
     public void putFile(String key, CheckedFile file, Deadline deadline) {
-        new FileUpload(calls, policy, priority, key, file, deadline).run();
+        FileUpload.of(calls, policy, priority, key, file, deadline).run();
         bytesWritten.add(file.sizeBytes());
     }
 

@@ -166,6 +166,69 @@ class StorePolicyTest {
         assertThat(sent).hasValue(100);
     }
 
+    /** Buffers have taken the whole file, so nothing shows that it moves. */
+    @Test
+    void uploadThatSeemsStuckIsKeptPastItsDeadlineBesideOneCopy() {
+        AtomicInteger attempts = new AtomicInteger();
+        CountDownLatch copied = new CountDownLatch(1);
+        Supplier<String> upload = () -> {
+            if (attempts.incrementAndGet() > 1) {
+                copied.countDown();
+                return hang(new CountDownLatch(0));
+            }
+            await(copied);
+            return "first";
+        };
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            Request<String> request = new Request<>(Mode.UPLOAD, "write", 1 << 20, upload);
+            assertThat(policy.perform(request, BACKLOG, Deadline.afterMillis(1_000)))
+                    .isEqualTo("first");
+        }
+        assertThat(attempts).hasValue(2);
+    }
+
+    @Test
+    void uploadOnADeadConnectionIsAnsweredByItsCopy() throws InterruptedException {
+        AtomicInteger attempts = new AtomicInteger();
+        CountDownLatch cancelled = new CountDownLatch(1);
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            Supplier<String> upload = () -> attempts.incrementAndGet() == 1 ? hang(cancelled) : "second";
+            assertThat(policy.perform(new Request<>(Mode.UPLOAD, "write", 1 << 20, upload), BACKLOG, NEVER))
+                    .isEqualTo("second");
+            cancelled.await();
+        }
+    }
+
+    /** Its grace would outlast the test. */
+    @Test
+    void silentUploadIsGivenUpInAnOutage() throws InterruptedException {
+        CountDownLatch cancelled = new CountDownLatch(1);
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> hang(new CountDownLatch(0)), new Metrics(), "")) {
+            Request<String> request = new Request<>(Mode.UPLOAD, "write", 2 << 20, () -> hang(cancelled));
+            assertThatThrownBy(() -> policy.perform(request, BACKLOG, Deadline.afterMillis(2_000)))
+                    .hasMessageContaining("did not answer");
+            cancelled.await();
+        }
+    }
+
+    @Test
+    void aLinkThatIsKnownToBeNarrowGetsTheTimeThatItNeeds() {
+        UploadPace pace = new UploadPace();
+        pace.record(1 << 20, 20_000);
+        pace.record(100, 1);
+        assertThat(pace.patienceMillis(2 << 20)).isGreaterThan(80_000);
+        pace.record(1 << 20, 10);
+        assertThat(pace.patienceMillis(2 << 20)).isLessThan(100);
+    }
+
+    private static void await(CountDownLatch latch) {
+        try {
+            latch.await();
+        } catch (InterruptedException e) {
+            throw new AttemptFailure(AttemptFailure.Kind.BROKEN, "cancelled", e);
+        }
+    }
+
     private static String hang(CountDownLatch cancelled) {
         try {
             Thread.sleep(Long.MAX_VALUE);

@@ -38,7 +38,10 @@ public interface ObjectStore {
     /** For keys that are only ever given one content. */
     void put(String key, byte[] bytes, Deadline deadline);
 
-    /** Checks the bytes as it sends them. If they are not the writer's, it stores nothing and fails with {@link CheckedFile#damaged}. */
+    /**
+     * Checks the bytes as it sends them. If they are not the writer's, it stores nothing and fails with {@link CheckedFile#damaged}.
+     * Except in the background, it goes on past the deadline while a slow link may still be carrying the file.
+     */
     void putFile(String key, CheckedFile file, Deadline deadline);
 
     /**

@@ -1,0 +1,59 @@
+package io.tidewater.objects.policy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The copies of one request that are under way. The first answer wins, and closing cancels the rest. One thread uses it. */
+final class Copies<T> implements AutoCloseable {
+    private final CompletionService<T> finished;
+    private final Callable<T> attempt;
+    private final List<Future<T>> running = new ArrayList<>();
+
+    Copies(Executor executor, Callable<T> attempt) {
+        this.finished = new ExecutorCompletionService<>(executor);
+        this.attempt = attempt;
+    }
+
+    void send() {
+        running.add(finished.submit(attempt));
+    }
+
+    int count() {
+        return running.size();
+    }
+
+    /** The copy that has answered, or null if none has by then. It fails when the last one does. */
+    @Nullable
+    Future<T> await(Deadline deadline) throws InterruptedException {
+        while (true) {
+            Future<T> next = finished.poll(deadline.remainingMillis(), TimeUnit.MILLISECONDS);
+            if (next == null) {
+                return null;
+            }
+            running.remove(next);
+            try {
+                next.get();
+                return next;
+            } catch (ExecutionException e) {
+                if (running.isEmpty()) {
+                    throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        running.forEach(copy -> copy.cancel(true));
+    }
+}
