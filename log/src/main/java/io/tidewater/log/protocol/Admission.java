@@ -9,6 +9,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.log.replica.Backlog;
 import io.tidewater.log.replica.Trimmer;
 import io.tidewater.spi.node.Metrics;
+import java.lang.foreign.MemorySegment;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class Admission {
     private final Backlog backlog;
     private final Leaders leaders;
     private final Trimmer trimmer;
+    private final ReserveNotes notes;
     private final FlowMeter flow = new FlowMeter();
 
     private final Map<Cause, LongAdder> refusals = new EnumMap<>(Cause.class);
@@ -70,6 +72,7 @@ final class Admission {
         this.backlog = local.backlog();
         this.leaders = leaders;
         this.trimmer = trimmer;
+        this.notes = new ReserveNotes(local.wal());
         for (Cause cause : Cause.values()) {
             String name =
                     "log_refusals_total{cause=\"%s\"}".formatted(cause.name().toLowerCase(Locale.ROOT));
@@ -147,9 +150,18 @@ final class Admission {
         return refuse(Cause.DISK_FULL, 1_000);
     }
 
-    /** Nothing on the disk says how a record came, so all that an earlier run left in the reserve counts as admitted. */
+    void onReplayedNote(long location, MemorySegment note) {
+        notes.onReplay(location, note);
+    }
+
+    /** Without a note, as in the log of an earlier release, all that was left in the reserve counts as admitted. */
     void countReplayed() {
-        local.shares().useReserve(0, Math.min(1, budgetFill()));
+        local.shares().useReserve(SHARED, notes.last().orElse(Math.clamp(budgetFill(), SHARED, 1) - SHARED));
+    }
+
+    /** Call it before a turn's sync, so that the count is as safe as the records that it counts. */
+    void noteReserve() {
+        notes.note(local.shares().reserveUsed(), budgetFill() > SHARED);
     }
 
     /** What this node tells its leaders. */

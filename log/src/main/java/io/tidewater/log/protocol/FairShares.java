@@ -81,6 +81,11 @@ final class FairShares {
         return fill <= SHARED ? fill : Math.min(fill, SHARED + nearby().reserveUsed());
     }
 
+    /** By this node's own leaders, as a share of the budget. */
+    double reserveUsed() {
+        return reserveUsed;
+    }
+
     /** Counts a record that takes this share of a budget which is that full. */
     void useReserve(double fill, double share) {
         reserveUsed += Math.clamp(fill + share - SHARED, 0, share);

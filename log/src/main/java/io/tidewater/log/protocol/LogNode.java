@@ -117,7 +117,7 @@ public final class LogNode {
 
     /** Reads what earlier runs left on the disk. */
     public void replay() {
-        partitions.restore(Replay.run(local.wal(), local.backlog()));
+        partitions.restore(Replay.run(local.wal(), local.backlog(), admission::onReplayedNote));
         admission.countReplayed();
     }
 
@@ -352,6 +352,7 @@ public final class LogNode {
         }
         recoveries.finishTurn();
         lobby.advance();
+        admission.noteReserve();
         // The disk starts on the turn's records before they are sent, and the two then work side by side.
         if (!gathering || upstreams.values().stream().allMatch(Upstream::awaitsSync)) {
             local.wal().sync();

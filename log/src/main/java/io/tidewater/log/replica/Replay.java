@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,8 @@ public final class Replay {
         this.shelves = new Shelves(id, wal, -1);
     }
 
-    public static List<Replica> run(Wal wal, Backlog backlog) {
+    /** The notes of the reserve belong to no replica, and are handed on with their locations. */
+    public static List<Replica> run(Wal wal, Backlog backlog, BiConsumer<Long, MemorySegment> onReserveNote) {
         Map<PartitionId, Replay> partitions = new LinkedHashMap<>();
         Function<PartitionId, Replay> replayOf = id -> partitions.computeIfAbsent(id, _ -> new Replay(id, wal));
         wal.replay((type, location, payload) -> {
@@ -58,6 +60,7 @@ public final class Replay {
                     Shelf shelf = new Shelf(payload);
                     replayOf.apply(shelf.partition()).onShelf(shelf, location);
                 }
+                case RESERVE_NOTE -> onReserveNote.accept(location, payload);
                 case DURABLE_NOTE -> {
                     DurableNote note = DurableNote.decode(payload);
                     replayOf.apply(note.partition()).notedDurable = note.mark();

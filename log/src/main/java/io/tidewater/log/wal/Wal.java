@@ -183,6 +183,12 @@ public final class Wal {
         }
     }
 
+    /** Whether a restart would still read the entry here. */
+    public boolean holds(long location) {
+        Segment segment = byNumber.get(segmentOf(location));
+        return segment != null && segment.header.incarnation() == incarnation;
+    }
+
     /** Any thread may call, for a segment that an index points to. */
     public Segment segment(int number) {
         return Objects.requireNonNull(byNumber.get(number), "The segment has been trimmed");

@@ -37,7 +37,7 @@ class TrimmerTest {
         try (FileDisk disk = new FileDisk(folder, done::add)) {
             Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1));
             Backlog backlog = newBacklog();
-            Replay.run(wal, backlog);
+            Replay.run(wal, backlog, (_, _) -> {});
             Trimmer trimmer = new Trimmer(wal, backlog, 256 << 10, 0, SEGMENT_BYTES, 16 << 10);
             Replica stuck = started(0, wal, backlog);
             Replica busy = started(1, wal, backlog);
@@ -60,10 +60,12 @@ class TrimmerTest {
         }
 
         try (FileDisk disk = new FileDisk(folder, _ -> {})) {
-            Replica stuck = Replay.run(new Wal(disk, SEGMENT_BYTES, new SplittableRandom(2)), newBacklog()).stream()
-                    .filter(replica -> replica.id().partition() == 0)
-                    .findAny()
-                    .orElseThrow();
+            Replica stuck =
+                    Replay.run(new Wal(disk, SEGMENT_BYTES, new SplittableRandom(2)), newBacklog(), (_, _) -> {})
+                            .stream()
+                            .filter(replica -> replica.id().partition() == 0)
+                            .findAny()
+                            .orElseThrow();
             assertThat(stuck.lastNumber()).isEqualTo(isWritten ? 311 : 11);
             for (int batch = 0; batch + 2 <= stuck.lastNumber(); batch++) {
                 assertThat(stuck.read(batch + 2).batch().column(0).longAt(0)).isEqualTo(batch + 1);
@@ -81,7 +83,7 @@ class TrimmerTest {
             try (FileDisk disk = new FileDisk(folder, done::add)) {
                 Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(run));
                 Backlog backlog = newBacklog();
-                List<Replica> replicas = new ArrayList<>(Replay.run(wal, backlog));
+                List<Replica> replicas = new ArrayList<>(Replay.run(wal, backlog, (_, _) -> {}));
                 if (run == 0) {
                     replicas.addAll(List.of(started(0, wal, backlog), started(1, wal, backlog)));
                     IntStream.range(0, 20).forEach(_ -> append(replicas.getFirst()));

@@ -62,9 +62,8 @@ class FairSharesTest {
         assertThat(percentFull(0) - before).isBetween(10L, 25L);
     }
 
-    /** A known issue: the row should pass as it did before, but a replay cannot tell moved rows from those of the reserve. */
     @Test
-    void expectedFailureOfAQuietProducerOnceAnOverfilledNodeHasRestarted() {
+    void anOverfilledNodeKeepsItsReserveThroughARestart() {
         overfillByMoves();
         assertThat(write("quiet", 0, 1)).isTrue();
 
@@ -73,8 +72,11 @@ class FairSharesTest {
         scene.settle();
         scene.scheduler.runFor(1_500);
 
-        Write row = scene.world.promises.newWrite(0, "quiet", 1, 1);
-        assertThat(scene.write(row, Level.REPLICATED).problem().message()).contains("hot.max_bytes");
+        assertThat(write("quiet", 0, 1)).isTrue();
+        long before = percentFull(0);
+        flood("first", 0);
+        assertThat(percentFull(0) - before).isLessThanOrEqualTo(5);
+        assertQuietProducersAndStatusCallsPass();
     }
 
     @ParameterizedTest
