@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * A node's seals on their way to the store. Large ones take turns with all others of their size, and small ones with those of
- * their table, which are committed in order anyway. Any thread may call.
+ * A node's seals on their way to the store. They take turns within their table, since they are committed in order, and large
+ * ones with those of all tables. Any thread may call.
  */
 public final class RunningUploads {
     /** Someone is likely to be waiting for a file as small as this. */
@@ -35,7 +35,7 @@ public final class RunningUploads {
     public static final GroupMethod<Long, Empty, Long> OLDEST_BASIS = new GroupMethod<>(
             340, "lake.uploads", Method.Lane.CONTROL, Codecs.LONG, Codecs.NOTHING, Codecs.LONG, false);
 
-    private record OfTable(UploadTurns small, List<Long> bases) {}
+    private record OfTable(UploadTurns turns, List<Long> bases) {}
 
     private final LongSupplier clockMillis;
     private final UploadTurns large;
@@ -65,19 +65,18 @@ public final class RunningUploads {
 
     /** The file is named under {@code basis}, or a later version. */
     <T> T run(long tableId, long basis, long sizeBytes, Supplier<T> upload) {
-        UploadTurns small = enter(tableId, basis);
+        UploadTurns turns = enter(tableId, basis);
         try {
             return sizeBytes <= TINY_BYTES
                     ? upload.get()
-                    : (sizeBytes <= URGENT_BYTES ? small : large).run(sizeBytes, upload);
+                    : turns.run(sizeBytes, sizeBytes <= URGENT_BYTES ? upload : () -> large.run(sizeBytes, upload));
         } finally {
             leave(tableId, basis);
         }
     }
 
     synchronized boolean isNarrow() {
-        return large.isNarrow()
-                || tables.values().stream().anyMatch(table -> table.small().isNarrow());
+        return tables.values().stream().anyMatch(table -> table.turns().isNarrow());
     }
 
     private synchronized long oldestBasis(long tableId) {
@@ -89,7 +88,7 @@ public final class RunningUploads {
         OfTable table =
                 tables.computeIfAbsent(tableId, _ -> new OfTable(new UploadTurns(clockMillis), new ArrayList<>()));
         table.bases().add(basis);
-        return table.small();
+        return table.turns();
     }
 
     private synchronized void leave(long tableId, Long basis) {

@@ -38,10 +38,10 @@ class UploadTurnsTest {
     }
 
     @Test
-    void smallUploadsWaitOnlyForLateOnesOfTheirTable() throws InterruptedException {
+    void smallUploadsWaitOnlyForLateOnesOfTheirOwnTable() throws InterruptedException {
         RunningUploads uploads = new RunningUploads(nowMillis::get);
         List<CompletableFuture<Void>> ends = new ArrayList<>();
-        ends.add(upload("large", work -> uploads.run(1, 0, 20 << 20, work)));
+        ends.add(upload("large", work -> uploads.run(3, 0, 20 << 20, work)));
         ends.add(upload("late", work -> uploads.run(1, 0, 1 << 20, work)));
         nowMillis.set(60_000);
         ends.add(upload("next", work -> uploads.run(1, 0, 1 << 20, work)));

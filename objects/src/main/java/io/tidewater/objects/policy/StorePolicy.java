@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one policy for every request to a store. A request is a function that makes one attempt, and throws {@link
  * AttemptFailure} unless the store gave a definite answer. Each attempt runs on a virtual thread of its own, where an
- * interrupt closes the socket, so no caller waits past its deadline.
+ * interrupt closes the socket, so only an {@link Mode#UPLOAD} waits past its deadline.
  */
 public final class StorePolicy implements AutoCloseable {
     private static final long FIRST_BACKOFF_MILLIS = 40;
@@ -45,7 +45,7 @@ public final class StorePolicy implements AutoCloseable {
         READ,
         /** Retried, so it must be safe to apply twice. It waits out an outage, and is hedged if small and urgent. */
         WRITE,
-        /** A write of a file. The deadline ends its retries, but not an attempt that is under way: see {@link UploadPace}. */
+        /** A write of a file, at an {@link UploadPace}. Only in the background does the deadline end an attempt that is under way. */
         UPLOAD,
         /** Sent at most once. */
         ONCE;
@@ -143,7 +143,9 @@ public final class StorePolicy implements AutoCloseable {
                 throw unavailable(request, "too many requests are waiting for it", last);
             }
             try {
-                return attempt(request, priority, deadline, timeoutMillis);
+                boolean runsOn = request.mode() == Mode.UPLOAD && priority != Priority.BACKGROUND;
+                return attempt(
+                        request, priority, runsOn ? Deadline.afterMillis(Long.MAX_VALUE) : deadline, timeoutMillis);
             } catch (AttemptFailure failure) {
                 last = failure;
             } finally {
@@ -181,7 +183,7 @@ public final class StorePolicy implements AutoCloseable {
             throws InterruptedException {
         long startNanos = System.nanoTime();
         boolean upload = request.mode() == Mode.UPLOAD;
-        AttemptTimer patience = new AttemptTimer(request.sentBytes(), upload ? never() : callers, timeoutMillis);
+        AttemptTimer patience = new AttemptTimer(request.sentBytes(), callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
         boolean hedged = false;
@@ -198,7 +200,7 @@ public final class StorePolicy implements AutoCloseable {
                 }
             }
             if (first == null) {
-                first = upload ? awaitUpload(request, copies, patience) : awaitAnswer(copies, patience, read);
+                first = upload ? awaitUpload(request, copies, patience, callers) : awaitAnswer(copies, patience, read);
             }
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (upload) {
@@ -213,7 +215,7 @@ public final class StorePolicy implements AutoCloseable {
             return first.resultNow();
         } catch (AttemptFailure failure) {
             // A caller's short deadline says nothing about the store.
-            if (failure.kind() != Kind.TIMED_OUT || upload || !callers.hasPassed()) {
+            if (failure.kind() != Kind.TIMED_OUT || !callers.hasPassed()) {
                 note(failure);
             }
             throw failure;
@@ -260,14 +262,14 @@ public final class StorePolicy implements AutoCloseable {
     }
 
     /** An upload that is overdue is joined by a second copy, and not replaced, unless an outage explains its silence. */
-    private <T> Future<T> awaitUpload(Request<T> request, Copies<T> copies, AttemptTimer patience)
+    private <T> Future<T> awaitUpload(Request<T> request, Copies<T> copies, AttemptTimer patience, Deadline callers)
             throws InterruptedException {
         long startMillis = Deadline.nowMillis();
         long outages = health.outages();
         Deadline usual = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
         Deadline grace = null;
         while (true) {
-            Future<T> answered = copies.await(Deadline.afterMillis(STALL_MILLIS));
+            Future<T> answered = copies.await(callers.atMostMillis(STALL_MILLIS));
             if (answered != null) {
                 return answered;
             }
@@ -275,7 +277,7 @@ public final class StorePolicy implements AutoCloseable {
             if (!patience.deadline().hasPassed()) {
                 continue;
             }
-            if (health.isDown() || health.outages() != outages) {
+            if (callers.hasPassed() || health.isDown() || health.outages() != outages) {
                 throw timedOut();
             }
             if (!usual.hasPassed()) {
@@ -293,10 +295,6 @@ public final class StorePolicy implements AutoCloseable {
                 patience.restart();
             }
         }
-    }
-
-    private static Deadline never() {
-        return Deadline.afterMillis(Long.MAX_VALUE);
     }
 
     private static AttemptFailure timedOut() {

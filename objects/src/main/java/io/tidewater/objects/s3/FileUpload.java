@@ -102,8 +102,9 @@ record FileUpload(
     private <T> T send(FilePart part, Function<RequestBody, T> request) {
         AtomicLong sentBytes = new AtomicLong();
         Supplier<T> attempt = () -> part.send(sentBytes, request);
-        Mode mode = priority == Priority.BACKGROUND ? Mode.WRITE : Mode.UPLOAD;
         return policy.perform(
-                new Request<>(mode, "write " + key, part.length(), attempt, sentBytes::get), priority, deadlines.get());
+                new Request<>(Mode.UPLOAD, "write " + key, part.length(), attempt, sentBytes::get),
+                priority,
+                deadlines.get());
     }
 }
