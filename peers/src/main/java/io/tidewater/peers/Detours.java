@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -24,13 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes calls through a third node while the link to their receiver is broken. Each call still travels once, by one way, so
- * its outcome means what it always does. A way is checked only while it is in use. Any thread may call.
+ * its outcome means what it always does. A direct way is checked only while it is in use, and a detour until it ends. Any thread may call.
  */
 final class Detours {
     /** A way that has brought no answer for this long is probed, and a probe gets as long. */
     private static final long CHECK_MILLIS = 1_000;
 
     private static final int RELAYS_TRIED = 3;
+    private static final Executor LATER = CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS);
 
     /** The direct connections. */
     interface Links {
@@ -118,7 +120,12 @@ final class Detours {
                     boolean wasDirect = way.relay == null;
                     way.relay = next.equals(nodeId) ? null : next;
                     way.checkedNanos = System.nanoTime();
-                    way.checking.set(false);
+                    if (way.relay == null) {
+                        way.checking.set(false);
+                    } else {
+                        // Otherwise a call after a pause would trust a relay that may have frozen since.
+                        LATER.execute(() -> check(nodeId, way));
+                    }
                     if (wasDirect && !next.equals(nodeId)) {
                         links.checkAlive(nodeId);
                     }

@@ -13,6 +13,7 @@ import io.tidewater.spi.node.Peers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node a's link to node b is broken: it leads to a socket that never answers. */
@@ -69,6 +71,22 @@ class DetoursTest {
         peers(0).locate("c", "127.0.0.1:" + silent.getLocalPort());
 
         assertThat(greet("again")).isEqualTo("again from a");
+    }
+
+    /** No call is made meanwhile, so the next one would otherwise still go to c. */
+    @Test
+    @Timeout(60)
+    void anIdleDetourGoesOnLookingForTheDirectLink() throws IOException {
+        greet("hello");
+        for (int look = 0; look < 2; look++) {
+            try (ServerSocket moved = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+                moved.setSoTimeout(25_000);
+                peers(0).locate("b", "127.0.0.1:" + moved.getLocalPort());
+                try (Socket probe = moved.accept()) {
+                    assertThat(probe.getInputStream().read()).isNotNegative();
+                }
+            }
+        }
     }
 
     /** Asks until b itself answers. */
