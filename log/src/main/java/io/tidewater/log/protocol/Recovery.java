@@ -63,6 +63,7 @@ final class Recovery {
     private String source;
     private LogMark target = LogMark.START;
     private long ticket;
+    private long ticketMillis;
     private boolean takingFetched;
 
     /** Where the last shelf that was fetched lies, in the log of this run of the source. */
@@ -301,7 +302,12 @@ final class Recovery {
             askAtMillis = now + FETCH_AGAIN_MILLIS;
             boolean repeated = ticket != 0;
             ticket = repeated ? ticket : recoveries.nextTicket();
+            ticketMillis = repeated ? ticketMillis : now;
             ask(source, new Item.Fetch(ticket, replica.summary(), target, lastShelf, repeated));
+            if (repeated) {
+                // Its answer is of no use now, but it makes both ends dial again if their streams stay silent.
+                ask(source, new Item.Fence(now - ticketMillis));
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.log.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
+import io.tidewater.core.Position;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowHandoverTest {
     private static final int ROWS = 3_000;
 
-    private final Scene scene = new Scene(1);
+    private Scene scene = new Scene(1);
 
     @Test
     void aRecordIsFetchedOnceHoweverLongThatTakes() {
@@ -77,6 +78,31 @@ class SlowHandoverTest {
         scene.controller.elect(0, "n1");
 
         scene.scheduler.runFor(13_000);
+
+        assertThat(scene.isServed(0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soIsOneThatDiesDuringAFetch(int sender) {
+        scene = new Scene(3, 1, Position.ROLLOVER_INDEX, 1 << 10);
+        scene.controller.failsOver = false;
+        scene.lake.seals = _ -> false;
+        scene.world.network.cut(scene.node(0), scene.node(2));
+        // Several answers' worth.
+        Write write = null;
+        for (int batch = 0; batch < 12; batch++) {
+            write = scene.world.promises.newWrite(0, "", 0, ROWS);
+            scene.write(write, Level.REPLICATED);
+        }
+        scene.node(0).kill();
+        slowDown(write, 300);
+        scene.controller.elect(0, "n2");
+        scene.scheduler.runFor(700);
+        assertThat(scene.isServed(0)).isFalse();
+        scene.world.network.killStream(scene.node(sender), scene.node(3 - sender));
+
+        scene.scheduler.runFor(25_000);
 
         assertThat(scene.isServed(0)).isTrue();
     }
