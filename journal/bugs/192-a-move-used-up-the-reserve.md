@@ -12,7 +12,7 @@ Floods are still refused at once, and light users get the same 20% however the n
 Keeping the controller from moving replicas to a node without room was the tester's hint. It would leave rows on two disks for the whole outage, and not help a node that returns to more than it can hold.
 A first version gave each leader a fixed third of the reserve, without telling anyone. The test of floods without names showed that it let middling floods past their limit on nodes that were not overfull at all.
 
-**Cost.** A backlog can pass `hot.max_bytes` by what moves bring, as before, and now by the reserve on top. The count is in memory, so a leader's restart frees its part again.
+**Cost.** A backlog can pass `hot.max_bytes` by what moves bring, as before, and now by the reserve on top.
 A node above 125% is still sent nothing that a quorum can do without, so a move to it, and so a drain, ends only when the store is back. Pings have two more fields.
 
 **Tests.** `FairSharesTest.nodesThatMovesHaveOverfilledServeQuietProducersWithinABound` failed without the fix. `aNodeThatReturnsToMoreThanItsBudgetServesQuietProducers`

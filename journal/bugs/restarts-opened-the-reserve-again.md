@@ -6,9 +6,9 @@
 
 **Cause.** The count of what was admitted into the reserve was only in memory, so a replayed backlog looked as if a move had brought it.
 
-**Fix.** What a node replays above 80% of its budget counts as admitted.
+**Fix.** At first, all that a node replayed above 80% of its budget counted as admitted. That left a node which moves had overfilled without a reserve after a restart, and its neighbours too.
+Now the count is an entry of the log, written in the same sync as the records that it counts. The first rule remains for a log without such an entry.
 
-**Cost.** A node that moves have overfilled, and that then restarts in the same outage, has no reserve until the store is back, as in 0.3.0. Nor have overfilled nodes that share its partitions.
-That is still so, and `docs/overload.md` says it. Telling moved rows from admitted ones after a restart would need that count on the disk, which was not tried.
+**Cost.** A seventh type of entry in log format 4: 16 bytes whenever the count changes by a 1,024th of the budget, and none on a node that has never been in a reserve.
 
-**Test.** `FairSharesTest.restartsDoNotOpenTheReserveAgain`. Its `expectedFailureOfAQuietProducerOnceAnOverfilledNodeHasRestarted` shows the cost, which is open.
+**Tests.** `FairSharesTest.restartsDoNotOpenTheReserveAgain` and `anOverfilledNodeKeepsItsReserveThroughARestart`, which asserted the refusal before.

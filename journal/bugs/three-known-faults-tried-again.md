@@ -8,7 +8,7 @@
 | 13. [Almost nothing drained](../backlog-beyond-memory.md) to a slow, throttled store | For two minutes it passed 600 kB/s, with 200 ms of latency, and refused half of all requests. 100,000 rows came each second | No write or lookup failed, and the store was called down once. **But only 3% of the rows became durable**, and none after the first 30 s. All were durable 6 s after the store was mended |
 | 29. [A read hung](../followers-vouch.md) on a node under a one-way cut | For 9 s one node's packets from the others were dropped; then the connections that it opens; then those that it accepts | In the first two, its reads got `UNAVAILABLE` within 2.5 s. In the third some took 8 s, and were [then refused](233-node-cut-from-the-controller-holds-queries.md). All worked again 5 s after the cut |
 
-**What is left.** The small drain of 13 is still there, and its cause is not known. The sizing guide counts on no drain. Fault 9 was first seen with four times this backlog, on single cores,
+**What is left.** The small drain of 13 [has since been explained and fixed](nothing-drained-to-a-slow-store.md). Fault 9 was first seen with four times this backlog, on single cores,
 and neither that nor the paging of an index of 55M records was run. Nor was a table that nobody has read for 20 minutes.
 
-**Test.** None in the project. While the cause of 13 is unknown, a test could only measure a rate over minutes, which would depend on the machine.
+**Test.** None in the project for 9 and 29.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.testing.LakeCluster;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -220,12 +220,9 @@ class UpkeepTest {
         start(Tables.readings(3));
         CompletableFuture<Void> release = new CompletableFuture<>();
         String key = holdAnUpload(release);
-        // The sweeps that find and delete these have seen the held file too.
-        for (int nonce = 0; nonce < 3; nonce++) {
-            String stray = Keys.root(Tables.ID, new CommitId(0, nonce));
-            cluster.store.put(stray, new byte[1], deadline());
-            await("a stray object is deleted", () -> cluster.store.keys(stray).isEmpty());
-        }
+        AtomicInteger sweeps = new AtomicInteger();
+        cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
+        await("the held file has been seen again and again", () -> sweeps.get() >= 5);
         release.complete(null);
 
         cluster.awaitDurable();

@@ -37,6 +37,9 @@ public class FaultyStore extends MemoryObjectStore {
     /** Runs before a GET. It may block or throw. */
     public volatile Consumer<String> beforeGet = _ -> {};
 
+    /** Runs before the first page of a listing. */
+    public volatile Consumer<String> beforeListing = _ -> {};
+
     public volatile boolean refusesUploads;
     public volatile boolean refusesDeletions;
 
@@ -81,6 +84,14 @@ public class FaultyStore extends MemoryObjectStore {
     public void putFile(String key, CheckedFile file, Deadline deadline) {
         refuseIf(refusesUploads);
         super.putFile(key, file, deadline);
+    }
+
+    @Override
+    public List<Entry> list(String prefix, String startAfter, Deadline deadline) {
+        if (startAfter.isEmpty()) {
+            beforeListing.accept(prefix);
+        }
+        return super.list(prefix, startAfter, deadline);
     }
 
     @Override
