@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Copies<T> implements AutoCloseable {
     private final CompletionService<T> finished;
     private final Callable<T> attempt;
-    private final List<Future<T>> running = new ArrayList<>();
+    private final List<Future<T>> sent = new ArrayList<>();
+    private int running;
 
     Copies(Executor executor, Callable<T> attempt) {
         this.finished = new ExecutorCompletionService<>(executor);
@@ -25,11 +26,12 @@ final class Copies<T> implements AutoCloseable {
     }
 
     void send() {
-        running.add(finished.submit(attempt));
+        sent.add(finished.submit(attempt));
+        running++;
     }
 
     int count() {
-        return running.size();
+        return running;
     }
 
     /** The copy that has answered, or null if none has by then. It fails when the last one does. */
@@ -40,12 +42,12 @@ final class Copies<T> implements AutoCloseable {
             if (next == null) {
                 return null;
             }
-            running.remove(next);
+            running--;
             try {
                 next.get();
                 return next;
             } catch (ExecutionException e) {
-                if (running.isEmpty()) {
+                if (running == 0) {
                     throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
                 }
             }
@@ -54,6 +56,6 @@ final class Copies<T> implements AutoCloseable {
 
     @Override
     public void close() {
-        running.forEach(copy -> copy.cancel(true));
+        sent.forEach(copy -> copy.cancel(true));
     }
 }

@@ -130,7 +130,6 @@ final class HealthMonitor {
             long beganMillis = Deadline.nowMillis();
             probe.run();
             probed(Deadline.nowMillis() - beganMillis);
-            answered();
         } catch (AttemptFailure failure) {
             failed(failure);
         }
@@ -138,6 +137,7 @@ final class HealthMonitor {
 
     private synchronized void probed(long millis) {
         health.probed(millis);
+        publish();
     }
 
     private synchronized void publish() {

@@ -57,9 +57,12 @@ final class StoreHealth {
         return inDoubt;
     }
 
-    /** A probe moves no data, so its time is what every request has to wait. */
+    /** A probe moves no data, so its time is what every request has to wait. One that took too long is no answer. */
     void probed(long millis) {
         delayMillis = millis < SLOW_MILLIS || millis > MAX_DELAY_MILLIS ? 0 : millis;
+        if (millis <= MAX_DELAY_MILLIS) {
+            answered();
+        }
     }
 
     /** How long the store is known to take before it answers anything. That much silence is no sign of failure. */

@@ -22,6 +22,16 @@ class StoreHealthTest {
     }
 
     @Test
+    void aStoreWhoseProbesTakeOverTenSecondsStaysDown() {
+        health.stalled(0);
+        health.probed(12_000);
+        assertThat(health.isDown(SECONDS.toNanos(12))).isTrue();
+
+        health.probed(9_000);
+        assertThat(health.isDown(SECONDS.toNanos(21))).isFalse();
+    }
+
+    @Test
     void aProbeThatHasWaitedOutAnOutageOrASlowUploadEarnsNoPatience() {
         health.probed(60_000);
         health.timed(8_000);
