@@ -21,6 +21,6 @@ Moving the committer was the other way. But the controller hears only of cuts be
 is under way when the link breaks still fails, after about 4 s or at its timeout.
 
 **What is left.** On three running nodes with one link cut for 23 s, no query or write failed, and watermarks lacked figures for the first 3 s. But reads of a view took up to 5.7 s, probably at its mirror, which takes no detours.
-If one end of the link leads the controller, the other hears of no new leaders and [refuses after 8 s](233-node-cut-from-the-controller-holds-queries.md).
+If one end of the link leads the controller, the other [gets its news from a third node](233-node-cut-from-the-controller-holds-queries.md).
 
 **Tests.** `BrokenLinkTest` in `lake` timed out without the mark on seals. `DetoursTest` covers refusals, the sender's name and the way back, and was not run without the fix. `WaitAroundTest` covers the fan-out, and fails without its mark.

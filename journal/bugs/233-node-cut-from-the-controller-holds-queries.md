@@ -11,6 +11,8 @@ the request gets `UNAVAILABLE`. The node's `/health` still says that it serves.
 
 **Cost.** While the controller has no leader for over 6 s, a request to a partition without a leader fails after 8 s instead of at its deadline.
 
-**What is left.** Such a node still refuses requests for partitions that have moved, though other nodes could tell it where. Sending the controller's news by a detour was not tried.
+**A second fix.** Such a node still refused requests for partitions that had moved. Now a node that no sync has reached for 3 s asks the voters' nodes for their news twice a second (`Hearsay`),
+and gets it only for its own cluster and incarnation. That question and requests to the controller take detours. The node stays `down` and leads nothing, and its lease comes from the store as before.
+Syncs take no detours, since heartbeats would then queue behind a third node's bulk traffic. On three running nodes with that link cut for 27 s no request failed, but key lookups took 10 s, probably because trips take no detours.
 
-**Test.** `LeaderRouterTest`, whose `expectedFailureOfARequestOnANodeThatCannotHearOfAnotherLeader` shows both the early answer and the refusal.
+**Tests.** `LeaderRouterTest` shows the early answer on a node that reaches nobody, and `HearsayTest` the news.

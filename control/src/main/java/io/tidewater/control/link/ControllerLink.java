@@ -76,6 +76,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private final LongSupplier logIncarnation;
     private final List<String> voterIds;
     private final VoterCalls voters;
+    private final Hearsay hearsay;
     private final long registerEveryMillis;
     private final ScheduledExecutorService applier = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller-link").daemon().factory());
@@ -119,6 +120,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         this.logIncarnation = logIncarnation;
         this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
+        hearsay = new Hearsay(peers, voterIds, self.id());
         link = new NodeView(self.id(), self.runId());
         lease = link.lease();
         storeRenewal = new StoreRenewal(lease, () -> published, isOnRecord, grant -> renew(self.runId(), grant));
@@ -135,6 +137,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 ControlProtocol.NEWS,
                 (version, _) ->
                         CompletableFuture.supplyAsync(() -> new ControlProtocol.News(feed.since(version)), applier));
+        peers.serve(
+                ControlProtocol.HEARSAY, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
+        applier.execute(this::askAround);
         mayRegister.thenAcceptAsync(this::register, applier);
         renewer.start();
     }
@@ -409,6 +414,26 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                         read(NodeView::state).version(),
                         FETCH_MILLIS))
                 .handle((news, failure) -> failure == null ? news.changes() : List.of());
+    }
+
+    private ControlProtocol.News newsFor(ControlProtocol.Known known) {
+        return new ControlProtocol.News(
+                known.isHistoryOf(read(NodeView::state)) ? feed.since(known.version()) : List.of());
+    }
+
+    private void askAround() {
+        ControlState known = read(NodeView::state);
+        CompletableFuture<List<byte[]>> news =
+                leader() == null ? hearsay.ask(known) : CompletableFuture.completedFuture(List.of());
+        news.thenAcceptAsync(
+                        changes -> {
+                            if (!changes.isEmpty()
+                                    && ControlProtocol.Known.of(known).isHistoryOf(read(NodeView::state))) {
+                                apply(changes);
+                            }
+                        },
+                        applier)
+                .whenComplete((_, _) -> applier.schedule(this::askAround, Hearsay.EVERY_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     private Report report() {

@@ -1,6 +1,7 @@
 package io.tidewater.control.protocol;
 
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Identity;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -19,8 +20,9 @@ public final class ControlProtocol {
             Method.of(100, "register", Method.Lane.CONTROL, Registration.class, Answer.class);
 
     /** From a node to any voter. It is repeated, under the same ID, until the answer is final. */
-    public static final Method<Request, Answer> REQUEST =
-            Method.of(101, "controller request", Method.Lane.CONTROL, Request.class, Answer.class);
+    public static final Method<Request, Answer> REQUEST = Method.of(
+                    101, "controller request", Method.Lane.CONTROL, Request.class, Answer.class)
+            .withDetours();
 
     /** From the leader to every node: news, heartbeat and probe in one. */
     public static final Method<Sync, Report> SYNC =
@@ -36,6 +38,21 @@ public final class ControlProtocol {
 
     /** From a node to the source that a sync has named: the changes after this version. */
     public static final Method<Long, News> NEWS = Method.of(104, "news", Method.Lane.CONTROL, Long.class, News.class);
+
+    /** The same from a node that no sync reaches, to a voter's node. Nobody has vouched that the two share a history. */
+    public static final Method<Known, News> HEARSAY = Method.of(
+                    106, "hearsay", Method.Lane.CONTROL, Known.class, News.class)
+            .withDetours();
+
+    public record Known(long clusterId, long incarnation, long version) {
+        public static Known of(ControlState state) {
+            return new Known(state.ledger().clusterId(), state.incarnation(), state.version());
+        }
+
+        public boolean isHistoryOf(ControlState state) {
+            return clusterId == state.ledger().clusterId() && incarnation == state.incarnation();
+        }
+    }
 
     /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
     public record Registration(Member member, long logIncarnation, Identity identity) {}

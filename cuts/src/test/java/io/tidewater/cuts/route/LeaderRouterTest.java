@@ -36,9 +36,9 @@ class LeaderRouterTest {
     @AutoClose("shutdownNow")
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-    /** A known issue: the node should hear of the leader through another node. At least it gives up long before the deadline. */
+    /** No other node can reach the controller for it either. */
     @Test
-    void expectedFailureOfARequestOnANodeThatCannotHearOfAnotherLeader() {
+    void aNodeThatCannotHearOfAnotherLeaderGivesUpEarly() {
         var silence = new TidewaterException(ErrorCode.UNAVAILABLE, "No controller");
         assertThatThrownBy(() -> ask(CompletableFuture.failedFuture(silence))).hasMessageContaining("try another node");
     }
