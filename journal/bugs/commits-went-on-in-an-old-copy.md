@@ -1,4 +1,4 @@
-# Commits went on in a store that had gone back (open in part)
+# Commits went on in a store that had gone back
 
 **Found by** an independent tester (a model), on the fixes of identity, store and backup.
 
@@ -14,9 +14,16 @@ That count is on each node's disk, never falls, and lasts for one incarnation, s
 Having the leader with the gap tell the committer was rejected: after a restart the other leaders' start records would be committed first. Comparing the saved version numbers was
 too, since a copy that lacks only a compaction would stop its table.
 
-**Cost.** Each node writes another 24 bytes for each version with new records.
+That left four holes. A committer whose folder was new, or that had been down, had no higher count. The controller's own writer, which enters a definition when the committer will not, had none at all.
+A table that the copy lacked altogether took `replicated` rows. And, as a developer (a model) saw while reading, the collector of a running committer could delete files that only the old copy still needed.
 
-**What is left.** A committer whose folder is new, or that was down during the lost commits, has no higher count, so only the leader with the gap refuses.
-A table that the old copy lacks altogether is named for its missing pointer, but takes `replicated` rows, which stay in the logs as in an outage.
+So every writer now asks each running node for its count before it writes, and the committer's finding, a missing pointer included, reaches all nodes with the table's versions. That replaces
+the leaders' matching on an error's words. The collector checks the pointer first. A definition that such a table cannot take no longer holds up all other DDL: its committer enters it later.
 
-**Test.** `OldCopyTest`. **Expected to fail**, for what is left: its `expectedFailureOfACommitterThatHasNotSeenTheLostRows` and `expectedFailureOfATableThatTheOldCopyLacksAltogether`.
+Stopping every table when one has gone back was rejected, since one bad pointer would stop the cluster. Tables share no objects, so an operator can put back just those that are named.
+
+**Cost.** Each node writes another 24 bytes for each version with new records. A committer makes one small call to each run of each node, and waits up to 2 s for one that is silent and not yet counted as down.
+
+**What no fix reaches.** If every node that saw the lost commits is down or has lost that count, nothing in the cluster knows of them.
+
+**Test.** `OldCopyTest`.

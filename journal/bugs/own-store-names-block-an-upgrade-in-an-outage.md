@@ -1,4 +1,4 @@
-# Voters with their own names for the store cannot be upgraded during an outage (open)
+# Voters with their own names for the store could not be upgraded during an outage
 
 **Found by** an independent tester (a model), on the fixes of identity, store and backup.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A kept proof holds while most voters have the node's own name for the store, or the one that they had at the proof. Release 0.3.0 did not keep those names, and a new proof needs the store.
 
-**Not fixed.** Nothing was tried. Without the store, such a node cannot tell another name from another store, so trusting the names would let in a node that an upgrade has left on an old copy.
+**Fix.** Without the store, such a node cannot tell another name from another store, so it cannot just trust the names. It joins [in doubt](a-node-stayed-on-the-old-copy.md): it serves, and commits nothing
+until it has its proof. Its folder stays as 0.3.0 left it until then, so it can restart again in the same outage.
 
-**Expected to fail:** `IdentityTest.expectedFailureOfAnUpgradeInAnOutageWhereNodesKnowOneStoreByDifferentNames`.
+**Cost.** After that outage, commits wait for the proof's few requests.
+
+**Test.** `IdentityTest.nodesThatKnowOneStoreByDifferentNamesAreUpgradedInAnOutageAndCommitOnceItIsProved`.

@@ -131,7 +131,8 @@ public final class ControlPart implements AutoCloseable {
                 context.peers(),
                 voters,
                 logIncarnation,
-                recordCheck);
+                recordCheck,
+                joining::isInDoubt);
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(

@@ -89,14 +89,7 @@ class IdentityTest extends ClusterFixture {
                 () -> Stream.of("n1", "n2", "n3", "n4", "n5")
                         .allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
         nodes.kill(List.of("n1", "n2", "n3", "n4"));
-        MemoryObjectStore copy = new MemoryObjectStore() {
-            @Override
-            public String address() {
-                return "s3://memory/copy";
-            }
-        };
-        copy.put(RECORD, nodes.store.get(RECORD, soon()).orElseThrow().bytes(), soon());
-        VOTERS.forEach(id -> nodes.otherStores.put(id, copy));
+        moveVotersToACopy();
 
         nodes.start(List.of("n1", "n2", "n3", "n4"));
 
@@ -119,7 +112,7 @@ class IdentityTest extends ClusterFixture {
     }
 
     @Test
-    void expectedFailureOfAnUpgradeInAnOutageWhereNodesKnowOneStoreByDifferentNames() throws IOException {
+    void nodesThatKnowOneStoreByDifferentNamesAreUpgradedInAnOutageAndCommitOnceItIsProved() throws IOException {
         VOTERS.forEach(id -> nodes.storeNames.put(id, "the proxy of " + id));
         startWithTable();
         await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
@@ -134,8 +127,39 @@ class IdentityTest extends ClusterFixture {
 
         nodes.start(VOTERS);
 
-        VOTERS.forEach(id -> nodes.awaitWaitingFor(id, "store is down"));
-        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
+        nodes.awaitLeaders();
+        VOTERS.forEach(id -> get(nodes.cluster(id).refresh(soon())));
+        nodes.killAll();
+        nodes.start(VOTERS);
+
+        nodes.awaitLeaders();
+        assertThat(VOTERS).allMatch(id -> nodes.cluster(id).doubtsStore());
+        nodes.store.setDown(false);
+        VOTERS.forEach(
+                id -> await(id + " has its proof", () -> !nodes.cluster(id).doubtsStore()));
+    }
+
+    @Test
+    void aNodeThatRunsOnWithItsOldStoreDownDoubtsItOnceTheVotersHaveMoved() {
+        startWithTable();
+        nodes.start("n4");
+        await("n4 has joined", () -> Files.exists(root.resolve("n4/membership")));
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        nodes.kill(VOTERS);
+        moveVotersToACopy();
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+
+        await(
+                "n4 hears of their runs",
+                () -> VOTERS.stream()
+                        .allMatch(id ->
+                                nodes.cluster("n4").state().members().get(id).runId() == nodes.runId(id)));
+        await("it doubts", nodes.cluster("n4")::doubtsStore);
+        nodes.store.setDown(false);
+        get(nodes.part("n4").whenReplaced());
+        assertThat(nodes.cluster("n4").doubtsStore()).isTrue();
     }
 
     @Test
@@ -353,6 +377,17 @@ class IdentityTest extends ClusterFixture {
             assertThat(nodes.record().incarnation()).isEqualTo(1);
             assertThat(nodes.isVouchedFor("first")).isFalse();
         }
+    }
+
+    private void moveVotersToACopy() {
+        MemoryObjectStore copy = new MemoryObjectStore() {
+            @Override
+            public String address() {
+                return "s3://memory/copy";
+            }
+        };
+        copy.put(RECORD, nodes.store.get(RECORD, soon()).orElseThrow().bytes(), soon());
+        VOTERS.forEach(id -> nodes.otherStores.put(id, copy));
     }
 
     /** Returns the first epoch. */

@@ -87,7 +87,7 @@ final class LakeCatalog implements Catalog {
 
     @Override
     public boolean lacksDurableRows(long tableId) {
-        return roles.hasGap(tableId);
+        return versions.hasGoneBack(tableId) || roles.hasGap(tableId);
     }
 
     @Override

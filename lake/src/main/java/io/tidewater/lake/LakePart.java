@@ -11,6 +11,7 @@ import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.commit.Witnesses;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
@@ -95,6 +96,7 @@ public final class LakePart implements AutoCloseable {
             ParquetFiles parquet) {
         LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
         VersionTracker.serve(node.peers(), part.versions);
+        Witnesses.serve(node, part.versions, part.threads);
         PeerPlanners.serve(node, part.versions, part.threads);
         node.peers()
                 .fanout()

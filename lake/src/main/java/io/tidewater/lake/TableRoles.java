@@ -6,6 +6,7 @@ import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.TableWriter;
+import io.tidewater.lake.commit.Witnesses;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
@@ -137,7 +138,7 @@ final class TableRoles implements AutoCloseable {
                         settings,
                         incarnation,
                         placement.committerTerm(),
-                        follower.seen()::count),
+                        new Witnesses(tableId, incarnation, node, services.cluster())),
                 result -> {
                     garbage.add(result.retired(), result.version());
                     follower.onCommit();

@@ -7,15 +7,13 @@ import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.testing.FakeCluster;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
-import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Settings;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -34,11 +32,10 @@ class DamagedTableTest {
             store.keys("").stream()
                     .filter(key -> key.endsWith(suffix))
                     .forEach(key -> store.put(key, Arrays.copyOf(store.bytes(key), 20), deadline()));
-            Cluster unregistered = (Cluster) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> ClusterState.UNKNOWN);
             NodeContext node =
                     new NodeContext("n1", 1, Path.of(""), 1, 1L << 30, new Settings(Map.of()), new Metrics(), null);
-            StoredTables tables = new StoredTables(unregistered, node, table.newCatalog(), Tables.settings(), () -> {});
+            StoredTables tables =
+                    new StoredTables(new FakeCluster(), node, table.newCatalog(), Tables.settings(), () -> {});
 
             assertThat(tables.define(Tables.readings(1), 2, deadline())).isZero();
             tables.drop(Tables.ID, deadline());

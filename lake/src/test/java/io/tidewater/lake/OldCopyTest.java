@@ -4,15 +4,19 @@ import static io.tidewater.lake.testing.LakeCluster.await;
 import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.lake.catalog.SavedVersion;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +86,7 @@ class OldCopyTest {
     @Test
     void aDamagedPointerKeepsNoNodeFromJoining() {
         cluster.restartInIncarnation(1);
-        assertThat(SavedVersion.numbersIn(directory)).containsKey(Tables.ID);
+        assertThat(SavedVersion.numbersIn(cluster.directoryOf(0))).containsKey(Tables.ID);
         cluster.store.put(POINTER, new byte[0], deadline());
 
         assertThatCode(() -> cluster.node(0).lake().durableTables().requireSeenVersions(deadline()))
@@ -90,32 +94,70 @@ class OldCopyTest {
     }
 
     @Test
-    void expectedFailureOfATableThatTheOldCopyLacksAltogether() {
+    void aTableThatTheOldCopyLacksAltogetherTakesNoWritesUntilItIsBack() {
         cluster.store.delete(List.of(POINTER), deadline());
         cluster.restartInIncarnation(1);
-        cluster.write(0, 7);
-        cluster.sealNow();
 
         await("it is named", () -> names(0, "pointer is missing"));
+        assertThat(refusesWrites(0)).isTrue();
+        await("the other node hears", () -> refusesWrites(1));
 
-        assertThat(refusesWrites(0)).isFalse();
+        cluster.store.put(POINTER, right, deadline());
+        await("writes are taken", () -> !refusesWrites(0) && !refusesWrites(1));
     }
 
     @Test
-    void expectedFailureOfACommitterThatHasNotSeenTheLostRows() throws IOException {
+    void aCommitterThatHasNotSeenTheLostRowsHearsOfThemFromAnotherNode() throws IOException {
         cluster.store.put(POINTER, old, deadline());
         cluster.kill(0);
         cluster.kill(1);
-        Files.delete(directory.resolve("seen-records").resolve(Long.toString(Tables.ID)));
-        cluster.launch(0);
-        cluster.node(0).leader().led.add(1);
+        Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        for (int index = 0; index < 2; index++) {
+            cluster.launch(index);
+            cluster.node(index).leader().led.add(index);
+        }
         cluster.publish();
 
+        assertRefusedUntilPutRight();
+    }
+
+    @Test
+    void aDefinitionStaysOutOfAnOldCopyAndHoldsUpNoOther() {
+        cluster.store.put(POINTER, old, deadline());
+        cluster.restartInIncarnation(1);
+
+        cluster.alter(Tables.readings(2).withPlainViews(List.of()));
+
+        assertRefusedUntilPutRight();
+    }
+
+    @Test
+    void aNodeThatDoubtsItsStoreCommitsNothing() {
+        AtomicInteger asked = new AtomicInteger();
+        cluster.node(0).cluster().doubtsStore = () -> asked.incrementAndGet() > 0;
         cluster.write(1, 7);
         cluster.sealNow();
 
-        await("the row is durable", () -> cluster.node(0).leader().backlogBytes(Tables.ID) == 0);
-        assertThat(cluster.store.bytes(POINTER)).isNotEqualTo(old);
+        await(
+                "it waits or commits",
+                () -> asked.get() > 3 || cluster.node(1).leader().backlogBytes(Tables.ID) == 0);
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(right);
+
+        cluster.node(0).cluster().doubtsStore = () -> false;
+        cluster.awaitDurable();
+    }
+
+    /** The collector asks this before it deletes what its own version no longer needs, and the old copy still does. */
+    @Test
+    void nothingIsDeletedFromAnOldCopy() {
+        FaultyStore store = new FaultyStore();
+        try (LoneTable table = new LoneTable(Tables.readings(1), store)) {
+            byte[] first = store.bytes(POINTER);
+            table.writer.commit(Tables.readings(1).withPlainViews(List.of()), List.of(), deadline());
+            store.put(POINTER, first, deadline());
+
+            assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
+        }
     }
 
     private void assertRefusedUntilPutRight() {

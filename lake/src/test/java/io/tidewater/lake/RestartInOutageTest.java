@@ -56,7 +56,7 @@ class RestartInOutageTest {
 
         assertThat(RecordingFile.readAllEvents(events))
                 .extracting(event -> event.getString("path"))
-                .contains(directory.resolve("catalog/" + Tables.ID + ".next").toString());
+                .contains(directory.resolve("n0/catalog/" + Tables.ID + ".next").toString());
     }
 
     private LakeCluster start() {

@@ -13,11 +13,11 @@ import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.TableWriter;
+import io.tidewater.lake.testing.FakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.log.sim.Promises.Invariant;
 import io.tidewater.log.sim.Scheduler;
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -29,7 +29,6 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -79,11 +78,9 @@ final class Site implements RecordKeeper.Leader {
         this.store = store;
         this.voters = voters;
         catalog = LoneTable.newCatalog(store, threads, new Incarnation(this::incarnation, _ -> {}));
-        Cluster unregistered = (Cluster) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> ClusterState.UNKNOWN);
         NodeContext node =
                 new NodeContext("n4", 1, Path.of(""), 1, 1L << 30, new Settings(Map.of()), new Metrics(), null);
-        tables = new StoredTables(unregistered, node, catalog, Tables.settings(), () -> {});
+        tables = new StoredTables(new FakeCluster(), node, catalog, Tables.settings(), () -> {});
         keeper = newKeeper();
         scheduler.every(20, 100, this::stepKeeper);
         scheduler.every(500, 1_500, this::renewLease);

@@ -13,6 +13,7 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Feed;
 import io.tidewater.control.state.Identity;
+import io.tidewater.control.store.RecordCheck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -42,7 +43,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +90,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** Guarded by itself. */
     private final NodeView link;
 
+    private final RecordCheck record;
+    private final BooleanSupplier doubtsStore;
     private final Lease lease;
     private final StoreRenewal storeRenewal;
     private final Thread renewer;
@@ -108,13 +110,15 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private volatile String waitingFor = "the controller to answer";
     private volatile boolean closed;
 
-    /** {@code isOnRecord} reads the store, and says whether it has a state's definitions. */
     public ControllerLink(
             Member self,
             Peers peers,
             List<String> voterIds,
             LongSupplier logIncarnation,
-            Predicate<ControlState> isOnRecord) {
+            RecordCheck record,
+            BooleanSupplier doubtsStore) {
+        this.record = record;
+        this.doubtsStore = doubtsStore;
         this.self = self;
         this.peers = peers;
         this.logIncarnation = logIncarnation;
@@ -123,7 +127,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         hearsay = new Hearsay(peers, voterIds, self.id());
         link = new NodeView(self.id(), self.runId());
         lease = link.lease();
-        storeRenewal = new StoreRenewal(lease, () -> published, isOnRecord, grant -> renew(self.runId(), grant));
+        storeRenewal = new StoreRenewal(lease, () -> published, record, grant -> renew(self.runId(), grant));
         renewer = Thread.ofVirtual().name("lease-from-store").unstarted(storeRenewal);
         // Other nodes may be a thousand, all asking at once.
         registerEveryMillis =
@@ -180,6 +184,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         synchronized (link) {
             lease.noteIncarnation(incarnation);
         }
+    }
+
+    @Override
+    public boolean doubtsStore() {
+        return doubtsStore.getAsBoolean();
     }
 
     public long clusterId() {

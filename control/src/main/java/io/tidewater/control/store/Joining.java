@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,14 @@ public final class Joining implements AutoCloseable {
     /** Released when a voter has restarted, perhaps with another store. */
     private final Semaphore doubts = new Semaphore(0);
 
+    /** How many such restarts it has heard of, and after how many it has last found no reason to doubt its store. */
+    private final AtomicLong restarts = new AtomicLong();
+
+    private volatile long clearedRestarts;
+
+    /** Whether voters have named another store, and no proof has been made since. */
+    private volatile boolean contradicted;
+
     /** Owned by the caller of {@link #joined}. */
     private List<Long> voterRuns = List.of();
 
@@ -64,7 +73,11 @@ public final class Joining implements AutoCloseable {
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
         this.voters = voters;
-        this.proof = new StoreProof(store, context.peers(), voters, hasProof() ? kept.aliases() : Map.of());
+        this.proof = new StoreProof(
+                store,
+                context.peers(),
+                voters,
+                hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of());
     }
 
     public void start() {
@@ -81,6 +94,11 @@ public final class Joining implements AutoCloseable {
         return disproved;
     }
 
+    /** Whether the voters may have gone on to another store. */
+    public boolean isInDoubt() {
+        return restarts.get() != clearedRestarts || contradicted;
+    }
+
     /** Null once the node may go on. */
     public @Nullable String waitingFor() {
         return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
@@ -95,10 +113,11 @@ public final class Joining implements AutoCloseable {
                 .toList();
         if (!runs.equals(voterRuns)) {
             voterRuns = runs;
+            restarts.incrementAndGet();
             doubts.release();
         }
         MembershipFile.Content content = new MembershipFile.Content(clusterId, store.address(), proof.aliases());
-        if (!content.equals(kept)) {
+        if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;
         }
@@ -139,15 +158,21 @@ public final class Joining implements AutoCloseable {
     }
 
     private void proveAgain() throws InterruptedException {
+        long heard = restarts.get();
         try {
             if (!proof.stillHolds()) {
+                contradicted = true;
                 proof.require();
             }
+            contradicted = false;
+            clearedRestarts = heard;
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.INVALID_REQUEST) {
                 LOG.error("This node cannot go on: {}", e.problem().message());
                 disproved.complete(null);
             } else {
+                // Voters that are silent say nothing against the store, and commits need no quorum.
+                clearedRestarts = heard;
                 Thread.sleep(MAX_PAUSE_MILLIS);
                 doubts.release();
             }
@@ -159,7 +184,11 @@ public final class Joining implements AutoCloseable {
     }
 
     private Identity prove() {
-        boolean hasProof = hasProof() && proof.stillHolds();
+        boolean holds = hasProof() && proof.stillHolds();
+        // A folder of 0.3.0 lacks the voters' names for the store, so in an outage its node joins in doubt.
+        contradicted =
+                !holds && hasProof() && kept.aliases() == null && read(true).incarnation() == 0;
+        boolean hasProof = holds || contradicted;
         ClusterRecord record = read(hasProof);
         boolean silent = hasProof && record.incarnation() == 0;
         if (kept.clusterId() != 0 && record.clusterId() != kept.clusterId() && !silent) {

@@ -7,18 +7,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.jspecify.annotations.Nullable;
 
 /** Names the cluster that a node's folder belongs to, and the store that the node had proved when it joined. */
 final class MembershipFile {
-    /** @param aliases see {@link StoreProof#aliases} */
-    record Content(long clusterId, String storeAddress, Map<String, String> aliases) {
+    /** @param aliases see {@link StoreProof#aliases}. Release 0.3.0 kept none */
+    record Content(
+            long clusterId, String storeAddress, @Nullable Map<String, String> aliases) {
         static final Content NONE = new Content(0, "", Map.of());
-
-        Content {
-            aliases = Objects.requireNonNullElse(aliases, Map.of());
-        }
     }
 
     private final Path path;

@@ -22,6 +22,7 @@ final class KnownTable {
     private final Map<Long, Integer> pinCounts = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private volatile @Nullable KnownVersion newest;
+    private volatile boolean goneBack;
 
     /** Older versions are never adopted, since their files may be gone. */
     private long leastVersion;
@@ -51,8 +52,7 @@ final class KnownTable {
             }
             newest = adopted;
             leastVersion = root.version() + 1;
-            woken = List.copyOf(waiters);
-            waiters.clear();
+            woken = takeWaiters();
         }
         woken.forEach(waiter -> waiter.complete(null));
         return adopted;
@@ -91,10 +91,32 @@ final class KnownTable {
                 .orElse(null);
     }
 
-    /** Completes once a version above this one is known, or after the given time. */
-    synchronized CompletableFuture<Void> whenPast(long version, long timeoutMillis) {
+    boolean hasGoneBack() {
+        return goneBack;
+    }
+
+    void setGoneBack(boolean value) {
+        List<CompletableFuture<Void>> woken;
+        synchronized (this) {
+            if (goneBack == value) {
+                return;
+            }
+            goneBack = value;
+            woken = takeWaiters();
+        }
+        woken.forEach(waiter -> waiter.complete(null));
+    }
+
+    private List<CompletableFuture<Void>> takeWaiters() {
+        List<CompletableFuture<Void>> all = List.copyOf(waiters);
+        waiters.clear();
+        return all;
+    }
+
+    /** Completes once there is news for one who knows this much, or after the given time. */
+    synchronized CompletableFuture<Void> whenNews(long version, boolean knownGoneBack, long timeoutMillis) {
         KnownVersion known = newest;
-        if (known != null && known.version() > version) {
+        if (goneBack != knownGoneBack || (known != null && known.version() > version)) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> waiter = new CompletableFuture<>();

@@ -226,9 +226,19 @@ public final class NodeCatalog {
         table(tableId).forget();
     }
 
-    /** Completes once a version above this one is known, or after the given time. */
-    public CompletableFuture<Void> whenPast(long tableId, long version, long timeoutMillis) {
-        return table(tableId).whenPast(version, timeoutMillis);
+    /** Whether the table's committer has found the store to lack commits, or the whole table. */
+    public boolean hasGoneBack(long tableId) {
+        KnownTable table = tables.get(tableId);
+        return table != null && table.hasGoneBack();
+    }
+
+    public void setGoneBack(long tableId, boolean goneBack) {
+        table(tableId).setGoneBack(goneBack);
+    }
+
+    /** Completes once a version above this one is known or {@link #hasGoneBack} says otherwise, or after the given time. */
+    CompletableFuture<Void> whenNews(long tableId, long version, boolean goneBack, long timeoutMillis) {
+        return table(tableId).whenNews(version, goneBack, timeoutMillis);
     }
 
     private KnownTable table(long tableId) {

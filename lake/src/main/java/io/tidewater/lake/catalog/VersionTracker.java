@@ -26,9 +26,9 @@ public final class VersionTracker implements AutoCloseable {
     private static final long HOLD_MILLIS = 5_000;
     private static final long SLACK_MILLIS = 2_000;
 
-    record Watch(long tableId, long incarnation, long knownVersion) {}
+    record Watch(long tableId, long incarnation, long knownVersion, boolean goneBack) {}
 
-    record Answer(@Nullable News news) {}
+    record Answer(@Nullable News news, boolean goneBack) {}
 
     private static final Method<Watch, Answer> WATCH = Method.of(
                     302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class)
@@ -67,7 +67,7 @@ public final class VersionTracker implements AutoCloseable {
     private static CompletableFuture<Answer> answer(Watch watch, NodeCatalog catalog) {
         // A child can be ahead if it heard a deposed committer's last commit, which nobody would announce again.
         catalog.catchUp(watch.tableId(), watch.knownVersion());
-        return catalog.whenPast(watch.tableId(), watch.knownVersion(), HOLD_MILLIS)
+        return catalog.whenNews(watch.tableId(), watch.knownVersion(), watch.goneBack(), HOLD_MILLIS)
                 .thenApply(_ -> {
                     KnownVersion known = catalog.newest(watch.tableId());
                     if (watch.incarnation() != catalog.incarnation().number()) {
@@ -77,12 +77,9 @@ public final class VersionTracker implements AutoCloseable {
                     return new Answer(
                             known != null && known.version() > watch.knownVersion()
                                     ? known.newsSince(watch.knownVersion())
-                                    : null);
+                                    : null,
+                            catalog.hasGoneBack(watch.tableId()));
                 });
-    }
-
-    public SeenRecords seen() {
-        return seen;
     }
 
     /** This node has committed a version, which no poll will bring. */
@@ -158,11 +155,21 @@ public final class VersionTracker implements AutoCloseable {
                 .call(
                         nodeId,
                         WATCH,
-                        new Watch(tableId, catalog.incarnation().number(), known == null ? 0 : known.version()),
+                        new Watch(
+                                tableId,
+                                catalog.incarnation().number(),
+                                known == null ? 0 : known.version(),
+                                catalog.hasGoneBack(tableId)),
                         timeoutMillis);
         try {
             Object first = Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(call, from.changed()));
-            if (first instanceof Answer(News news) && news != null) {
+            if (!(first instanceof Answer(News news, boolean goneBack))) {
+                return true;
+            }
+            if (!sources.committer().equals(node.nodeId())) {
+                catalog.setGoneBack(tableId, goneBack);
+            }
+            if (news != null) {
                 Root base = known == null || news.baseVersion() == 0 ? null : known.root();
                 catalog.adopt(news.appliedTo(base), news.entries(base, known == null ? _ -> null : known::inMemory));
             }

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
@@ -179,8 +180,8 @@ public final class Committer implements AutoCloseable {
             return Task.SLEEP;
         } catch (RuntimeException e) {
             batch.forEach(request -> request.verdict().completeExceptionally(e));
-            if (TidewaterException.from(e).code().isTransient()) {
-                // The PUT may have landed. This makes the next round read the pointer, even if nobody asks again.
+            if (TidewaterException.from(e).code().isTransient() || Damage.isCauseOf(e)) {
+                // The PUT may have landed, or a file be mended. So the next round reads the pointer, unasked.
                 submit(new Change.Define(table));
             }
             throw e;

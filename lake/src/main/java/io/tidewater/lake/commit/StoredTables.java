@@ -90,7 +90,8 @@ public final class StoredTables implements DurableTables {
     private int commitDefinition(TableDefinition table, long incarnation, Deadline deadline) {
         NodeCatalog versions = catalog.in(incarnation);
         if (!askCommitter(table, incarnation, deadline)) {
-            new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM)
+            Witnesses witnesses = new Witnesses(table.id(), incarnation, node, cluster);
+            new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM, witnesses)
                     .commit(table, List.of(), deadline);
         }
         try (PinnedVersion current = versions.pinCurrent(table.id(), deadline)) {

@@ -9,6 +9,7 @@ import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
@@ -19,7 +20,6 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,30 +42,35 @@ public final class TableWriter {
      */
     public record Result(long version, List<Boolean> taken, List<Retired> retired) {}
 
+    /** What is known of a table besides the store's word. */
+    public interface Testimony {
+        /** Blocks until this node may write, and returns a number of records that have been committed. */
+        long leastRecords(Deadline deadline);
+    }
+
     private final long tableId;
     private final NodeCatalog catalog;
     private final TableStore store;
     private final LakeSettings settings;
     private final long incarnation;
     private final long term;
-    private final LongSupplier seenRecords;
+    private final Testimony testimony;
 
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
 
     public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
-        this(tableId, catalog, settings, incarnation, term, () -> 0);
+        this(tableId, catalog, settings, incarnation, term, _ -> 0);
     }
 
-    /** @param seenRecords it builds on no version with fewer records than this */
     public TableWriter(
             long tableId,
             NodeCatalog catalog,
             LakeSettings settings,
             long incarnation,
             long term,
-            LongSupplier seenRecords) {
-        this.seenRecords = seenRecords;
+            Testimony testimony) {
+        this.testimony = testimony;
         this.tableId = tableId;
         this.catalog = catalog;
         this.store = catalog.store();
@@ -100,23 +105,24 @@ public final class TableWriter {
     private @Nullable Result attempt(TableDefinition table, List<Change> changes, Deadline deadline) {
         boolean justRead = lastHead == null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
+        long leastRecords = testimony.leastRecords(deadline);
         KnownVersion known = catalog.newest(tableId);
-        long leastRecords = seenRecords.getAsLong();
-        TableStore.Head head = lastHead == null ? store.requireHead(tableId, deadline) : lastHead;
+        TableStore.Head head = lastHead == null ? readHead(deadline) : lastHead;
         lastHead = null;
         requireStanding(head.pointer());
         KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
-        if (justRead
-                && base != null
-                && (SeenRecords.countIn(base.root()) < leastRecords
-                        || (known != null
-                                && known.version() > head.pointer().commit().version()))) {
-            throw OldCopy.at(store.objects().address());
+        boolean lacksRecords = base != null && SeenRecords.countIn(base.root()) < leastRecords;
+        if (justRead && base != null && (lacksRecords || isBehind(head.pointer(), known))) {
+            announce(true);
+            throw oldCopy();
         }
-        if (base == null || base.version() != head.pointer().commit().version()) {
+        if (base == null
+                || lacksRecords
+                || base.version() != head.pointer().commit().version()) {
             Threads.backOff(RETRY_MILLIS);
             return null;
         }
+        announce(false);
         if (!head.pointer()
                 .metadataLocation()
                 .equals(pointerTo(head.pointer().commit(), head).metadataLocation())) {
@@ -135,6 +141,32 @@ public final class TableWriter {
             return new Result(head.pointer().commit().version(), taken, List.of());
         }
         return write(plan, head, taken, deadline);
+    }
+
+    /** A copy from before the table was created has no pointer. */
+    private TableStore.Head readHead(Deadline deadline) {
+        return store.head(tableId, deadline).orElseThrow(() -> {
+            announce(true);
+            return store.missing(Keys.pointer(tableId));
+        });
+    }
+
+    /** @param known a version that this node had before the pointer was read */
+    private static boolean isBehind(Pointer pointer, @Nullable KnownVersion known) {
+        return known != null
+                && !pointer.dropped()
+                && known.version() > pointer.commit().version();
+    }
+
+    private TidewaterException oldCopy() {
+        return Damage.ofOldCopy(store.objects().address());
+    }
+
+    /** Only the committer speaks for the table, since it looks again until the store is right. */
+    private void announce(boolean hasGoneBack) {
+        if (term != NO_TERM) {
+            catalog.setGoneBack(tableId, hasGoneBack);
+        }
     }
 
     /**
@@ -191,10 +223,15 @@ public final class TableWriter {
     }
 
     /**
-     * Blocks, and fails if the store shows that this writer has been replaced. Unlike the rest, any thread may call it.
+     * Blocks, and fails if the store shows that this writer has been replaced, or has gone back. Unlike the rest, any thread may call it.
      */
-    void confirmStanding(Deadline deadline) {
-        requireStanding(store.requireHead(tableId, deadline).pointer());
+    public void confirmStanding(Deadline deadline) {
+        KnownVersion known = catalog.newest(tableId);
+        Pointer pointer = store.requireHead(tableId, deadline).pointer();
+        requireStanding(pointer);
+        if (isBehind(pointer, known)) {
+            throw oldCopy();
+        }
     }
 
     private void requireStanding(Pointer pointer) {

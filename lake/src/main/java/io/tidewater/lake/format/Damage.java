@@ -12,6 +12,13 @@ public final class Damage {
         return new TidewaterException(ErrorCode.INTERNAL, message, new StreamCorruptedException(message));
     }
 
+    /** The table's objects are whole, but from an earlier time. Putting the right ones back mends it. */
+    public static TidewaterException ofOldCopy(String storeAddress) {
+        String message = "%s lacks rows that were durable in this table, so no later one can be. Is it an old copy?"
+                .formatted(storeAddress);
+        return new TidewaterException(ErrorCode.UNAVAILABLE, message, new StreamCorruptedException(message));
+    }
+
     public static boolean isCauseOf(Throwable failure) {
         return failure instanceof StreamCorruptedException
                 || (failure.getCause() != null && isCauseOf(failure.getCause()));

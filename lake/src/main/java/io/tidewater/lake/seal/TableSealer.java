@@ -8,7 +8,6 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
-import io.tidewater.lake.commit.OldCopy;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
@@ -80,9 +79,6 @@ public final class TableSealer implements AutoCloseable {
     /** Only the task writes it. */
     private volatile Change.@Nullable Span gap;
 
-    /** Whether the committer has found the store to be an old copy. Only the task writes it. */
-    private volatile boolean onOldCopy;
-
     /** Given, and not yet seen by the task. */
     private final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
 
@@ -123,9 +119,9 @@ public final class TableSealer implements AutoCloseable {
                 .orElse("");
     }
 
-    /** Whether the catalog ends before rows that the log, or the committer, has had as durable. */
+    /** Whether the catalog ends before rows that the log has had as durable. */
     public boolean hasGap() {
-        return gap != null || onOldCopy;
+        return gap != null;
     }
 
     public void sealNow() {
@@ -223,8 +219,6 @@ public final class TableSealer implements AutoCloseable {
         watchForGap(root);
         int lost = queue.settle(root);
         lostSeals.add(lost);
-        // Only the answer to a seal can end the refusal of writes, so it must not outlast the seals.
-        onOldCopy &= !queue.isEmpty();
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
             services.source().markDurable(tableId, root.ends());
             markedVersion = root.version();
@@ -372,11 +366,9 @@ public final class TableSealer implements AutoCloseable {
                 .whenComplete((verdict, failure) -> post(() -> {
                     if (failure == null) {
                         committing.succeeded();
-                        onOldCopy = false;
                         queue.answered(attempt, verdict.version());
                     } else {
                         committing.failed(failure);
-                        onOldCopy |= OldCopy.isShownBy(failure);
                         queue.unanswered(attempt, Threads.nowMillis());
                     }
                 }));

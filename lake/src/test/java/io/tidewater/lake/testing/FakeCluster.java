@@ -7,10 +7,13 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One node's view of the controller. Tests tell each node separately, so views can differ. */
 public final class FakeCluster implements Cluster {
+    public volatile BooleanSupplier doubtsStore = () -> false;
+
     private volatile ClusterState state = ClusterState.UNKNOWN;
     private volatile Consumer<ClusterState> listener = _ -> {};
 
@@ -35,6 +38,11 @@ public final class FakeCluster implements Cluster {
     @Override
     public ClusterState state() {
         return state;
+    }
+
+    @Override
+    public boolean doubtsStore() {
+        return doubtsStore.getAsBoolean();
     }
 
     @Override

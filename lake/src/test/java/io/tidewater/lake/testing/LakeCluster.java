@@ -95,9 +95,13 @@ public final class LakeCluster implements AutoCloseable {
         return nodes.values();
     }
 
+    public Path directoryOf(int index) {
+        return directory.resolve("n" + index);
+    }
+
     /** Starts a node that leads nothing, and tells nobody. */
     public void launch(int index) {
-        LoopbackNode host = new LoopbackNode("n" + index, directory, settings);
+        LoopbackNode host = new LoopbackNode("n" + index, directoryOf(index), settings);
         FakeCluster cluster = new FakeCluster(next -> alterThrough(node(index), next));
         FakeLeader leader = new FakeLeader(log);
         FakeFiles files = new FakeFiles(directory, store);

@@ -43,7 +43,7 @@ public final class LoneTable implements AutoCloseable {
     private final LakeSettings settings = Tables.settings();
     private final Threads threads = Threads.virtual("lake");
     private final NodeCatalog catalog;
-    private final TableWriter writer;
+    public final TableWriter writer;
 
     public LoneTable(TableDefinition table, FaultyStore store) {
         this.table = table;

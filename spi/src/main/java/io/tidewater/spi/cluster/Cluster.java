@@ -53,6 +53,11 @@ public interface Cluster {
     /** The store has shown this incarnation, so this node serves no client on an earlier one. */
     default void noteIncarnation(long incarnation) {}
 
+    /** Whether the voters may have gone on to a copy of this node's store. It commits nothing until that is settled. */
+    default boolean doubtsStore() {
+        return false;
+    }
+
     /** A state with every change made before this call. It needs the controller's quorum. */
     CompletableFuture<ClusterState> refresh(Deadline deadline);
 

@@ -1,0 +1,120 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.SeenRecords;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Codecs;
+import io.tidewater.spi.node.GroupMethod;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.Threads;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one writer how many records its table has had, by all that the nodes have seen. The writer's own node may be new, or
+ * have been down, so it asks each run of each member once. One thread uses it.
+ */
+public final class Witnesses implements TableWriter.Testimony {
+    private static final long TIMEOUT_MILLIS = 2_000;
+    private static final long DOUBT_POLL_MILLIS = 10;
+
+    record Question(long tableId, long incarnation) {}
+
+    private static final GroupMethod<Question, Empty, Long> SEEN = new GroupMethod<>(
+            307,
+            "lake.seen",
+            Method.Lane.CONTROL,
+            Codec.of(Question.class),
+            Codecs.NOTHING,
+            Codec.of(Long.class),
+            false);
+
+    private record Asked(long runId, CompletableFuture<?> answer) {}
+
+    private final Question question;
+    private final NodeContext node;
+    private final Cluster cluster;
+    private final SeenRecords own;
+    private final AtomicLong most = new AtomicLong();
+    private final Map<String, Asked> asked = new HashMap<>();
+
+    public Witnesses(long tableId, long incarnation, NodeContext node, Cluster cluster) {
+        this.question = new Question(tableId, incarnation);
+        this.node = node;
+        this.cluster = cluster;
+        this.own = new SeenRecords(node.directory(), tableId, incarnation);
+    }
+
+    public static void serve(NodeContext node, NodeCatalog catalog, Threads threads) {
+        node.peers().fanout().serve(SEEN, (question, _, _) -> threads.supply(() -> seen(question, node, catalog)));
+    }
+
+    private static long seen(Question question, NodeContext node, NodeCatalog catalog) {
+        KnownVersion known = catalog.newest(question.tableId());
+        return Math.max(
+                new SeenRecords(node.directory(), question.tableId(), question.incarnation()).count(),
+                known != null && catalog.incarnation().number() == question.incarnation()
+                        ? SeenRecords.countIn(known.root())
+                        : 0);
+    }
+
+    @Override
+    public long leastRecords(Deadline deadline) {
+        while (cluster.doubtsStore()) {
+            TableStore.requireTime(question.tableId(), deadline);
+            Threads.backOff(DOUBT_POLL_MILLIS);
+        }
+        Map<String, Member> members = cluster.state().members();
+        asked.keySet().retainAll(members.keySet());
+        Map<String, Empty> unheard = new HashMap<>();
+        for (Member member : members.values()) {
+            Asked earlier = askedOf(member);
+            if (member.state().isRunning()
+                    && !member.id().equals(node.nodeId())
+                    && (earlier == null || earlier.answer().isCompletedExceptionally())) {
+                unheard.put(member.id(), Empty.VALUE);
+            }
+        }
+        if (!unheard.isEmpty()) {
+            ask(unheard, members, deadline.atMostMillis(TIMEOUT_MILLIS));
+        }
+        return Math.max(own.count(), most.get());
+    }
+
+    /** A run is waited for only the first time, so one that cannot be reached does not slow every commit. */
+    private void ask(Map<String, Empty> unheard, Map<String, Member> members, Deadline patience) {
+        node.peers()
+                .fanout()
+                .ask(SEEN, question, unheard, Deadline.afterMillis(TIMEOUT_MILLIS))
+                .forEach((id, call) -> {
+                    Member member = Objects.requireNonNull(members.get(id));
+                    boolean isFirst = askedOf(member) == null;
+                    CompletableFuture<?> answer = call.thenAccept(count -> most.accumulateAndGet(count, Math::max));
+                    asked.put(id, new Asked(member.runId(), answer));
+                    try {
+                        if (isFirst) {
+                            patience.await(answer.copy());
+                        }
+                    } catch (TidewaterException _) {
+                        // It is asked again at the next commit.
+                    }
+                });
+    }
+
+    private @Nullable Asked askedOf(Member member) {
+        Asked earlier = asked.get(member.id());
+        return earlier != null && earlier.runId() == member.runId() ? earlier : null;
+    }
+}
