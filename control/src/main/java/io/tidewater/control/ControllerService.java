@@ -64,7 +64,8 @@ final class ControllerService implements AutoCloseable {
                 context,
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
-                () -> thread.execute(this::tick));
+                () -> thread.execute(this::tick),
+                state -> !ControllerTerm.isAway(state, context.nodeId(), place));
         acquaintances = new Acquaintances(context.peers(), voters);
         surroundings = new ControllerTerm.Surroundings(
                 context,

@@ -157,11 +157,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         return Objects.requireNonNull(answer.get());
     }
 
-    /** Definitions and the epoch ceiling go through the leader to the store, so one that alone cannot reach it gives way. */
+    /** Definitions and the epoch ceiling go through the leader to the store, so one that alone cannot reach it gives way. So does one that cannot serve without it. */
     void yieldIfCutOff() {
-        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS
-                || !around.store().isKnownDown()
-                || !isIn(Member.State.LEAVING, around.context().nodeId())) {
+        boolean isCutOff = around.store().isKnownDown()
+                && isIn(Member.State.LEAVING, around.context().nodeId());
+        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS || !(isCutOff || invitesRestore())) {
             return;
         }
         yieldedAtMillis = nowMillis();
@@ -326,9 +326,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     private boolean isAway(ControlState current) {
-        Map<String, String> vouched = current.ledger().places();
-        return !vouched.isEmpty()
-                && !around.place().equals(vouched.get(around.context().nodeId()));
+        return isAway(current, around.context().nodeId(), around.place());
+    }
+
+    static boolean isAway(ControlState state, String voter, String place) {
+        Map<String, String> vouched = state.ledger().places();
+        return !vouched.isEmpty() && !place.equals(vouched.get(voter));
     }
 
     private void keepRecord() {

@@ -379,6 +379,30 @@ class IdentityTest extends ClusterFixture {
         }
     }
 
+    @Test
+    void aMovedVoterThatWinsAnElectionInAnOutageGivesWay() {
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        await("the store vouches for them", () -> nodes.isVouchedFor("first"));
+        String stays = nodes.leader();
+        nodes.store.setDown(true);
+        for (String id : nodes.votersOtherThan(stays)) {
+            nodes.kill(id);
+            nodes.machines.put(id, "second");
+            nodes.start(id);
+            nodes.awaitVoting(id);
+            nodes.awaitLeaders();
+        }
+
+        // Only a moved voter can win now.
+        nodes.kill(stays);
+        nodes.awaitWaitingFor(nodes.votersOtherThan(stays).getFirst(), "has not been replaced");
+        nodes.start(stays);
+
+        nodes.awaitLeaders();
+        assertThat(nodes.leader()).isEqualTo(stays);
+    }
+
     private void moveVotersToACopy() {
         MemoryObjectStore copy = new MemoryObjectStore() {
             @Override

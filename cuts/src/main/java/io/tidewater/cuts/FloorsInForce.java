@@ -31,8 +31,8 @@ final class FloorsInForce {
     CompletableFuture<Floors> of(long tableId, Deadline deadline) {
         Deadline limit = deadline.atMostMillis(PATIENCE_MILLIS);
         return CompletableFuture.completedFuture(cluster.state())
-                .thenCompose(known -> known.table(tableId).definition().floorIsDue()
-                        ? cluster.refresh(limit).exceptionally(failure -> {
+                .thenCompose(known -> cluster.isFloorDue(known.table(tableId).definition())
+                        ? cluster.refreshFloors(tableId, limit).exceptionally(failure -> {
                             throw unknown("the controller", failure);
                         })
                         : CompletableFuture.completedFuture(known))

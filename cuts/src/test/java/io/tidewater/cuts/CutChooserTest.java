@@ -21,6 +21,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
@@ -235,6 +236,10 @@ class CutChooserTest {
     /** Any other method gives null. */
     static <T> T answering(Class<T> type, Map<String, Object> byMethod) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> byMethod.get(method.getName())));
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (self, method, arguments) -> method.isDefault() && !byMethod.containsKey(method.getName())
+                        ? InvocationHandler.invokeDefault(self, method, arguments)
+                        : byMethod.get(method.getName())));
     }
 }

@@ -1,13 +1,16 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class LakeCatalog implements Catalog {
     private final NodeCatalog versions;
     private final TableRoles roles;
+    private final Cluster cluster;
     private final Threads threads;
     private final Supplier<OptionalLong> clock;
 
-    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock) {
+    LakeCatalog(
+            NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock, Cluster cluster) {
+        this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;
         this.roles = roles;
@@ -52,6 +58,11 @@ final class LakeCatalog implements Catalog {
             }
         });
         return answer;
+    }
+
+    @Override
+    public @Nullable Floors knownFloors(TableDefinition table) {
+        return cluster.isFloorDue(table) ? null : Catalog.super.knownFloors(table);
     }
 
     /** Blocks for the current version, but makes do with the known one while the store is down. */

@@ -81,7 +81,8 @@ public final class LakePart implements AutoCloseable {
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
         this.janitor = new Janitor(node, cluster, store, settings, threads);
-        this.catalog = new LakeCatalog(versions, roles, threads, () -> Clocks.nowMillis(node.peers(), cluster));
+        this.catalog =
+                new LakeCatalog(versions, roles, threads, () -> Clocks.nowMillis(node.peers(), cluster), cluster);
         this.durableTables = new StoredTables(cluster, node, versions, settings, janitor::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.lake.catalog.SavedVersion;
+import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -156,6 +158,9 @@ class OldCopyTest {
             table.writer.commit(Tables.readings(1).withPlainViews(List.of()), List.of(), deadline());
             store.put(POINTER, first, deadline());
 
+            assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
+
+            store.put(POINTER, Pointer.to(new CommitId(2, 7), 1, 0, "").toBytes(), deadline());
             assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
         }
     }

@@ -68,6 +68,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
     private static final long FAREWELL_MILLIS = 3_000;
 
+    /** After this long without the controller's answer, a read asks the store about floors too. */
+    private static final long REFRESH_PATIENCE_MILLIS = 500;
+
     private static final long FETCH_MILLIS = 2_000;
     private static final long POLL_MILLIS = 5;
 
@@ -201,9 +204,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** Completes once this node's state shows the command's effect. */
     public CompletableFuture<Void> request(Command command, Deadline deadline) {
+        return request(command, deadline, () -> closed);
+    }
+
+    private CompletableFuture<Void> request(Command command, Deadline deadline, BooleanSupplier stopped) {
         return CompletableFuture.runAsync(
                 () -> {
-                    long version = voters.request(command, published.version(), deadline, () -> closed);
+                    long version = voters.request(command, published.version(), deadline, stopped);
                     if (!await(() -> published.version() >= version, deadline)) {
                         throw Problem.of(
                                         ErrorCode.UNAVAILABLE,
@@ -266,6 +273,33 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public CompletableFuture<ClusterState> refresh(Deadline deadline) {
         return request(new Command.Refresh(), deadline).thenApply(_ -> state());
+    }
+
+    @Override
+    public boolean isFloorDue(TableDefinition table) {
+        return table.floorIsDue() || record.isAheadOf(table);
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> refreshFloors(long tableId, Deadline deadline) {
+        CompletableFuture<ClusterState> answer = new CompletableFuture<>();
+        request(new Command.Refresh(), deadline, () -> closed || answer.isDone())
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        answer.complete(state());
+                    } else {
+                        answer.completeExceptionally(failure);
+                    }
+                });
+        long patienceMillis = leader() == null ? 0 : REFRESH_PATIENCE_MILLIS;
+        CompletableFuture.runAsync(
+                () -> {
+                    if (!answer.isDone() && record.hasNoFloorBeyond(published, tableId, deadline)) {
+                        answer.complete(state());
+                    }
+                },
+                CompletableFuture.delayedExecutor(patienceMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+        return answer;
     }
 
     @Override

@@ -38,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,6 +101,7 @@ public final class Voter implements AutoCloseable {
     /** Released when the connection to the leader breaks, and on close. */
     private final Semaphore alarm = new Semaphore(0);
 
+    private final Predicate<ControlState> canServe;
     private final Trouble failing;
     private final Thread watcher;
     private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
@@ -109,7 +111,14 @@ public final class Voter implements AutoCloseable {
     private volatile @Nullable String yielding;
     private volatile boolean closed;
 
-    public Voter(NodeContext context, List<String> voters, long snapshotEvery, Runnable onRoleChange) {
+    /** @param canServe whether it could lead from a state without the store. Otherwise it relieves no leader */
+    public Voter(
+            NodeContext context,
+            List<String> voters,
+            long snapshotEvery,
+            Runnable onRoleChange,
+            Predicate<ControlState> canServe) {
+        this.canServe = canServe;
         this.self = context.nodeId();
         this.voters = voters;
         this.directory = context.directory().resolve("control");
@@ -271,7 +280,10 @@ public final class Voter implements AutoCloseable {
     /** One that has restarted and may not vote yet, or lacks an entry, would depose the leader and then lose. */
     private boolean takeOver(String leader, Standing.LogEnd leaderEnd) {
         Standing.LogEnd end = standing().end();
-        if (!leader.equals(leader()) || running().gate().needsAnswers(end) || end.compareTo(leaderEnd) < 0) {
+        if (!leader.equals(leader())
+                || running().gate().needsAnswers(end)
+                || end.compareTo(leaderEnd) < 0
+                || !canServe.test(state())) {
             return false;
         }
         yielding = leader;

@@ -6,16 +6,20 @@ import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.objects.ObjectStore;
-import java.util.Set;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Whether the store's record has exactly a state's definitions, and lets a run serve them. It blocks, and fails if the store does not answer. */
+/** Whether the store's record has a state's definitions, but for later steps of retention floors, and lets a run serve them. It blocks, and fails if the store does not answer. */
 public final class RecordCheck implements Predicate<ControlState> {
     private final RecordStore records;
     private final Member self;
 
     private volatile long downAtVersion;
+
+    /** By table, its revision in the last record that has renewed the lease. */
+    private volatile Map<Long, Long> revisions = Map.of();
 
     public RecordCheck(ObjectStore store, Member self) {
         this.self = self;
@@ -27,7 +31,27 @@ public final class RecordCheck implements Predicate<ControlState> {
         ClusterRecord record =
                 records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record();
         downAtVersion = record.downNodes().contains(self.id()) ? record.version() : 0;
-        return matches(record, state) && !record.displacedRuns().contains(self.runId());
+        if (!matches(record, state) || record.displacedRuns().contains(self.runId())) {
+            return false;
+        }
+        revisions = record.tables().stream().collect(Collectors.toMap(TableDefinition::id, TableDefinition::revision));
+        return true;
+    }
+
+    /** Whether this node's lease may rest on a record with steps of a floor that this definition lacks. It does not block. */
+    public boolean isAheadOf(TableDefinition table) {
+        return revisions.getOrDefault(table.id(), 0L) > table.revision();
+    }
+
+    /** Whether a table has no floor in force that the state lacks. The record counts each before it comes in force. */
+    public boolean hasNoFloorBeyond(ControlState state, long tableId, Deadline deadline) {
+        ClusterRecord record = records.read(deadline).record();
+        TablePlacement known = state.tables().get(tableId);
+        return known != null
+                && matches(record, state)
+                && record.tables().stream()
+                        .anyMatch(table -> table.id() == tableId
+                                && table.floorCount() == known.definition().floorCount());
     }
 
     /** Whether the record that was read last shows that the controller has gone on from this version without this node. */
@@ -40,9 +64,21 @@ public final class RecordCheck implements Predicate<ControlState> {
         return record.incarnation() == state.incarnation()
                 && !record.isOfAnotherCluster(state)
                 && record.credentials().equals(state.credentials())
-                && Set.copyOf(record.tables())
-                        .equals(state.tables().values().stream()
-                                .map(TablePlacement::definition)
-                                .collect(Collectors.toSet()));
+                && record.tables().size() == state.tables().size()
+                && record.tables().stream().allMatch(held -> {
+                    TablePlacement known = state.tables().get(held.id());
+                    return known != null && isReachedByFloors(held, known.definition());
+                });
+    }
+
+    /** Each revision between the two must be a floor's step. Those change no meaning. */
+    private static boolean isReachedByFloors(TableDefinition held, TableDefinition known) {
+        TableDefinition step = known;
+        while (step.revision() < held.revision() - 1 && step.floorCount() < held.floorCount()) {
+            step = step.withFloors(step.floorCount() + (step.floorIsDue() ? 1 : 0), !step.floorIsDue());
+        }
+        boolean floorsDiffer = held.floorCount() != step.floorCount() || held.floorIsDue() != step.floorIsDue();
+        return held.equals(known)
+                || (floorsDiffer && held.equals(step.withFloors(held.floorCount(), held.floorIsDue())));
     }
 }

@@ -151,11 +151,12 @@ public final class TableWriter {
         });
     }
 
-    /** @param known a version that this node had before the pointer was read */
+    /** Whether the pointer cannot follow from a version that this node had before it was read. */
     private static boolean isBehind(Pointer pointer, @Nullable KnownVersion known) {
         return known != null
                 && !pointer.dropped()
-                && known.version() > pointer.commit().version();
+                && known.version() >= pointer.commit().version()
+                && !known.root().snapshot().commit().equals(pointer.commit());
     }
 
     private TidewaterException oldCopy() {

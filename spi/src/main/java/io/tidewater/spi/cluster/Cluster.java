@@ -61,6 +61,19 @@ public interface Cluster {
     /** A state with every change made before this call. It needs the controller's quorum. */
     CompletableFuture<ClusterState> refresh(Deadline deadline);
 
+    /**
+     * Whether a retention floor that this definition does not count may come in force while this node holds its lease. A read
+     * must then {@link #refreshFloors}.
+     */
+    default boolean isFloorDue(TableDefinition table) {
+        return table.floorIsDue();
+    }
+
+    /** A state that counts every floor of this table that came in force before this call. It may do without the quorum. */
+    default CompletableFuture<ClusterState> refreshFloors(long tableId, Deadline deadline) {
+        return refresh(deadline);
+    }
+
     /** Creates a table. It completes once the definition is in the store and every running node knows it. */
     CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline);
 
