@@ -1,12 +1,19 @@
-# A query that never fits breaks off other clients' results (open)
+# A query that never fits broke off other clients' results
 
 **Found by** the developers (models), as a known limit of the SQL process. A developer (a model) tried it on real nodes.
 
 **How it showed.** For 40 s, one client of a 1.5 GiB node repeated two queries that need gigabytes, beside three that ran ordinary ones. The SQL process was restarted 13 times.
 Of the others' 1,199 queries, 4 were broken off in the middle of their rows and 3 got `OVERLOADED`. None took over 1.3 s, and no node ended. The heavy query got `OVERLOADED` instead of `TOO_LARGE` 9 times in 23.
 
-**Cause.** All statements of a node share one process, which is killed at its limit. One that has given rows cannot be run again.
+**Cause.** All statements of a node share one process, which is killed at its limit. One that had given rows could not be run again, and nothing remembered the culprit.
 
-**Not fixed.** It needs a process for each statement, or results that are held back whole, which would end streaming. Neither was tried.
+**Fix.** A lost result is run again, and goes on if checksums show that it begins with the rows that were given (`GivenRows`). A statement that may have ended the process is a suspect
+(`Suspects`): it rests, and waits until no result is under way, and other results are held back while it runs.
 
-**Test.** `EngineProcessTest.expectedFailureOfAResultBesideAQueryThatNeverFits`.
+**What was dropped on paper.** A process for each result does not fit a small node, and two DuckDBs would each want all the memory. Holding back every result would end streaming.
+
+**Cost, and what is left.** Every result from DuckDB is checksummed; that was not measured. An innocent heavy statement can be delayed by 5 s after a restart.
+A result whose rows come in another order the second time is still broken off by a query's first offence, by its second if it could not be blamed, and by queries that differ each time.
+
+**Tests.** `EngineProcessTest.aResultGoesOnBesideAQueryThatNeverFits` and `aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay` fail without the fix. `SuspectsTest` and `GivenRowsTest` cover the rules.
+`EngineProcessTest.expectedFailureOfAResultWhoseRowsComeOtherwiseTheSecondTime` shows what is left.

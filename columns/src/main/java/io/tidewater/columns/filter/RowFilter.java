@@ -32,6 +32,9 @@ public final class RowFilter {
     /** About the most that is decoded, or packed, at a time. A larger row goes alone. */
     private static final int STEP_BYTES = 1 << 20;
 
+    /** A builder that a row has made larger than this is dropped before it is passed on. */
+    private static final int LARGE_BYTES = 8 << 20;
+
     /** What is kept for each row of a step beside its columns. */
     private static final int ROW_BYTES = 64;
     /** Loading one row by itself costs about as much as this many in a run. */
@@ -370,6 +373,10 @@ public final class RowFilter {
                         .toArray();
                 take(part.rows().equals(rows) ? source : fitting(part.rows(), only), inPart, inPart.length);
             }
+            if (to == count && values.heap.isLarge()) {
+                values.reset(values.type).heap.clear();
+            }
+            sendIfFull();
         }
     }
 
@@ -409,7 +416,6 @@ public final class RowFilter {
                 int index = (start + done) % columns.size();
                 source.load(columns.get(index)).copyTo(output.column(index), rows, count);
             }
-            sendIfFull();
         } else {
             groups.add(source, rows, count);
             if (groups.isFull()) {
@@ -421,7 +427,11 @@ public final class RowFilter {
 
     private void sendIfFull() {
         if (output.sizeBytes() >= BATCH_BYTES) {
-            batches.accept(output.build());
+            ColumnBatch batch = output.build();
+            if (groups == null && batch.sizeBytes() > LARGE_BYTES) {
+                output = new BatchBuilder(columns);
+            }
+            batches.accept(batch);
         }
     }
 

@@ -58,6 +58,13 @@ public final class ColumnBatch {
         return bytes;
     }
 
+    /** Its bytes, which must not be changed. They are copied only if they are not an array already. */
+    public byte[] asArray() {
+        return bytes.heapBase().orElse(null) instanceof byte[] whole && whole.length == sizeBytes()
+                ? whole
+                : bytes.toArray(ValueLayout.JAVA_BYTE);
+    }
+
     public int sizeBytes() {
         return (int) bytes.byteSize();
     }

@@ -77,7 +77,10 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
     }
 
     public String textAt(int row) {
-        return new String(sliceAt(row).toArray(ValueLayout.JAVA_BYTE), UTF_8);
+        MemorySegment text = sliceAt(row);
+        return text.heapBase().orElse(null) instanceof byte[] array
+                ? new String(array, (int) text.address(), (int) text.byteSize(), UTF_8)
+                : new String(text.toArray(ValueLayout.JAVA_BYTE), UTF_8);
     }
 
     public BigDecimal decimalAt(int row) {

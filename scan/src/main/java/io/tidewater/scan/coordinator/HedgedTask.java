@@ -2,11 +2,16 @@ package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.Delivery;
+import io.tidewater.scan.engine.GivenRows;
+import io.tidewater.scan.engine.Holdback;
 import io.tidewater.scan.engine.Parcel;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.task.ScanProtocol.End;
 import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.scan.task.ScanProtocol.TaskId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a task on its node and, if that is slow, on a stand-in too. The rows of both are held back, and only one's are ever
- * passed on: those of the first to finish, or the original's once they are too many to hold.
+ * passed on: those of the first to finish, or the original's once they are too many to hold. If it fails after that, it is
+ * run again for the rest of its rows.
  */
 final class HedgedTask {
     private static final Logger LOG = LoggerFactory.getLogger(HedgedTask.class);
@@ -38,6 +44,7 @@ final class HedgedTask {
     private @Nullable Finished hedgeWin;
     private boolean decided;
 
+    private final GivenRows given = new GivenRows();
     private volatile boolean delivered;
     private final LongAdder deliveredBytes = new LongAdder();
 
@@ -72,7 +79,7 @@ final class HedgedTask {
         return task;
     }
 
-    /** Whether any of its rows have been passed on, after which it cannot be run again. */
+    /** Whether any of its rows have been passed on, after which its work cannot be shared out again. */
     boolean hasDelivered() {
         return delivered;
     }
@@ -85,8 +92,55 @@ final class HedgedTask {
      * Blocks until all rows have been passed on.
      *
      * @param standIn names another node that could run the task, or gives null
+     * @param successors names the nodes that could go on with it, the best first
      */
-    End run(Supplier<@Nullable String> standIn) {
+    End run(Supplier<@Nullable String> standIn, Supplier<List<String>> successors) {
+        try {
+            return race(standIn);
+        } catch (TidewaterException e) {
+            if (!delivered || hasHedgeWon() || !e.code().isTransient()) {
+                throw e;
+            }
+            return resume(successors, e);
+        }
+    }
+
+    /** Each node is tried once since the last new row. */
+    private End resume(Supplier<List<String>> successors, TidewaterException failure) {
+        Set<String> tried = new HashSet<>();
+        while (true) {
+            // A task that gave way would only stand still again.
+            result.awaitReader();
+            result.check();
+            String node = successors.get().stream()
+                    .filter(each -> !tried.contains(each))
+                    .findFirst()
+                    .orElseThrow(() -> failure);
+            long rowsBefore = given.rowCount();
+            result.countReplan();
+            given.startOver();
+            Task again = new Task(
+                    TaskId.random(),
+                    task.job(),
+                    task.hot(),
+                    task.files(),
+                    task.fileFilter(),
+                    result.deadline().remainingMillis());
+            try (Holdback rows = new Holdback(0, this::deliver)) {
+                return read(new RemoteTask(tools.node().peers(), node, again, result.deadline()), rows, given);
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient()) {
+                    throw e;
+                } else if (given.rowCount() > rowsBefore) {
+                    tried.clear();
+                } else {
+                    tried.add(node);
+                }
+            }
+        }
+    }
+
+    private End race(Supplier<@Nullable String> standIn) {
         long patienceMillis = ReadPlanner.patienceMillis(task);
         Future<?> alarm = original.isOver()
                 ? CompletableFuture.completedFuture(null)
@@ -94,7 +148,7 @@ final class HedgedTask {
                         .scheduleWithFixedDelay(
                                 () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
         try (Holdback rows = new Holdback(Delivery.MAX_AHEAD_BYTES, this::passOnOriginal)) {
-            End end = read(original, rows);
+            End end = read(original, rows, given);
             requireOriginalWins();
             rows.release();
             return end;
@@ -164,7 +218,7 @@ final class HedgedTask {
         boolean won = false;
         try {
             result.countReplan();
-            End end = read(remote, rows);
+            End end = read(remote, rows, new GivenRows());
             // A stand-in that has none of the rows finishes first, and would only put the scan back.
             won = (!end.covered().isEmpty() || !task.files().isEmpty()) && win(new Finished(rows, end));
         } catch (TidewaterException e) {
@@ -187,10 +241,10 @@ final class HedgedTask {
         return true;
     }
 
-    private End read(RemoteTask remote, Holdback rows) {
+    private End read(RemoteTask remote, Holdback rows, GivenRows soFar) {
         tools.tasks().add(remote);
         try {
-            return result.read(remote, rows);
+            return result.read(remote, rows, soFar);
         } finally {
             tools.tasks().remove(remote);
         }

@@ -16,6 +16,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadPlanner {
     /** Only a leader has the index and copies of a long backlog. A follower would read all of it, and become slow itself. */
     private static final long MAX_HEDGED_HOT_ROWS = 10_000_000;
+
+    private static final int MAX_NODES_FOR_A_TASK = 3;
 
     private static final long MAX_TASK_BYTES = 1L << 30;
 
@@ -143,16 +146,20 @@ final class ReadPlanner {
         return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : 0);
     }
 
-    /** Another node that can run a slow node's task, or null. Hot ranges that it lacks are left to the next round. */
-    static @Nullable String standIn(String slow, Task task, List<Assignment> assignments, Map<String, Member> members) {
-        if (rowsAtLeast(task.hot()) > MAX_HEDGED_HOT_ROWS) {
-            return null;
-        }
+    /** Whether it is small enough to be run twice at once. */
+    static boolean mayHedge(Task task) {
+        return rowsAtLeast(task.hot()) <= MAX_HEDGED_HOT_ROWS;
+    }
+
+    /** A few running nodes that can run a node's task, with that one first. Hot ranges that they lack are left to the next round. */
+    static List<String> nodesFor(String own, Task task, List<Assignment> assignments, Map<String, Member> members) {
         Stream<String> able = task.hot().isEmpty()
                 ? runningReaders(members)
                         .sorted(Rendezvous.orderFor(task.files().getFirst().key()))
                 : runningReplicas(assignments.get(task.hot().partition(0)), members);
-        return able.filter(node -> !node.equals(slow)).findFirst().orElse(null);
+        return able.sorted(Comparator.comparing(node -> !node.equals(own)))
+                .limit(MAX_NODES_FOR_A_TASK)
+                .toList();
     }
 
     /** Of a range that spans epochs, only the last is counted. */

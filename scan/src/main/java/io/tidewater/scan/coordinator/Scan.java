@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.Delivery;
+import io.tidewater.scan.engine.Holdback;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one scan along its {@link Course}. A round reads its files to the end, and whatever hot ranges the nodes turn out to
- * hold. A task or a round is run again only if none of its rows have been passed on.
+ * hold. A round is thrown away only if none of its rows have been passed on.
  */
 final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
@@ -235,7 +235,7 @@ final class Scan {
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
             FileQueue queue = queueOf(unread, attempt == 0 ? lateNodes().silent() : avoided, attempt == 0);
-            Wave wave = new Wave(tools, result, rows::add, this::standInFor, (node, task, failure) -> {
+            Wave wave = new Wave(tools, result, rows::add, this::nodesFor, (node, task, failure) -> {
                 lastRefusal = failure;
                 // A stand-in that could not fetch a file says more than a first choice that is dead.
                 if (!task.files().isEmpty() && failedNodes.add(node)) {
@@ -272,7 +272,7 @@ final class Scan {
 
     private Task taskOf(PositionRanges hot, List<FilePart> parts, @Nullable PositionRanges fileFilter) {
         return new Task(
-                new TaskId(ThreadLocalRandom.current().nextLong()),
+                TaskId.random(),
                 job,
                 hot,
                 parts.stream().map(FilePart::toStored).toList(),
@@ -280,9 +280,9 @@ final class Scan {
                 deadline.remainingMillis());
     }
 
-    private @Nullable String standInFor(String node, Task task) {
+    private List<String> nodesFor(String node, Task task) {
         ClusterState state = tools.cluster().state();
-        return ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
+        return ReadPlanner.nodesFor(node, task, state.table(table.id()).assignments(), state.members());
     }
 
     private void pause(long millis) {

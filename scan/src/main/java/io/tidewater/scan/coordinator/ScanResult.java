@@ -11,6 +11,8 @@ import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Delivery;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.GivenRows;
+import io.tidewater.scan.engine.Holdback;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Parcel;
 import io.tidewater.scan.engine.QueryErrors;
@@ -101,9 +103,9 @@ final class ScanResult implements Scans.Result {
     }
 
     /** Reads a task to its end, unless the scan fails or is closed first. */
-    ScanProtocol.End read(RemoteTask task, Holdback rows) {
+    ScanProtocol.End read(RemoteTask task, Holdback rows, GivenRows given) {
         tasks.add(task);
-        try {
+        try (Delivery.Arrivals arrivals = delivery.new Arrivals()) {
             check();
             ScanProtocol.End end = task.read(page -> {
                 if (page.fetching()) {
@@ -112,10 +114,18 @@ final class ScanResult implements Scans.Result {
                 if (page.columns() != null) {
                     columns.complete(page.columns());
                 }
-                if (!page.batches().isEmpty()) {
-                    rows.add(delivery.pack(page.batches(), rows.addedBytes()));
+                List<ColumnBatch> fresh = given.newOf(page.batches());
+                if (!fresh.isEmpty()) {
+                    rows.add(arrivals.pack(fresh, rows.addedBytes()));
+                    // Nothing is run again after its last page.
+                    given.add(page.end() == null ? fresh : List.of());
+                }
+                arrivals.close();
+                if (page.announcesHugeRow()) {
+                    arrivals.awaitRoomForHugeRow(task::check);
                 }
             });
+            given.requireRepeated();
             count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0, end.longestWait(task.node(), task.elapsedMicros())));
             return end;
         } catch (RuntimeException e) {

@@ -45,22 +45,22 @@ final class Wave {
     private final Scan.Tools tools;
     private final ScanResult result;
     private final Consumer<Parcel> rows;
-    private final BiFunction<String, Task, @Nullable String> standIns;
+    private final BiFunction<String, Task, List<String>> ableNodes;
     private final Failures failures;
     private final Queue<PositionRanges> covered = new ConcurrentLinkedQueue<>();
     private final AtomicInteger awaited = new AtomicInteger();
 
-    /** @param standIns names another node that could run a slow node's task, or gives null */
+    /** @param ableNodes names the nodes that could run a node's task, the best first */
     Wave(
             Scan.Tools tools,
             ScanResult result,
             Consumer<Parcel> rows,
-            BiFunction<String, Task, @Nullable String> standIns,
+            BiFunction<String, Task, List<String>> ableNodes,
             Failures failures) {
         this.tools = tools;
         this.result = result;
         this.rows = rows;
-        this.standIns = standIns;
+        this.ableNodes = ableNodes;
         this.failures = failures;
     }
 
@@ -144,7 +144,8 @@ final class Wave {
         String node = task.original().node();
         awaited.incrementAndGet();
         try {
-            ScanProtocol.End end = task.run(() -> isStraggler() ? idleStandIn(node, turn) : null);
+            ScanProtocol.End end = task.run(
+                    () -> isStraggler() ? idleStandIn(node, turn) : null, () -> ableNodes.apply(node, task.task()));
             turn.queue()
                     .finished(
                             node,
@@ -173,8 +174,12 @@ final class Wave {
 
     /** While every node has files waiting, the store may be what is slow, and a hedge would fetch the same bytes again. */
     private @Nullable String idleStandIn(String slow, Turn turn) {
-        String standIn = standIns.apply(slow, turn.task().task());
-        return standIn == null || turn.queue().isBusy(standIn) ? null : standIn;
+        Task task = turn.task().task();
+        return ableNodes.apply(slow, task).stream()
+                .filter(node -> !node.equals(slow))
+                .findFirst()
+                .filter(node -> ReadPlanner.mayHedge(task) && !turn.queue().isBusy(node))
+                .orElse(null);
     }
 
     /** When many tasks are late the whole cluster is slow, and hedges would only double its work. */

@@ -1,8 +1,11 @@
 package io.tidewater.scan.engine;
 
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.engine.wire.EngineSocket;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,11 @@ final class Attempt {
 
     private static final int STUCK_TICKS = 3_000 / Supervisor.TICK_MILLIS;
 
+    /** The engine has several copies of the rows that come and go. */
+    private static final long HEAVY_BYTES = 8 << 20;
+
+    private final boolean isSuspect;
+    private final AtomicLong movedBytes = new AtomicLong();
     private final AtomicInteger busyTicks = new AtomicInteger();
     private final AtomicInteger ticksSinceCancel = new AtomicInteger();
     private volatile @Nullable EngineSocket socket;
@@ -23,6 +31,25 @@ final class Attempt {
 
     interface Wait<T> {
         T run() throws IOException;
+    }
+
+    Attempt(boolean isSuspect) {
+        this.isSuspect = isSuspect;
+    }
+
+    /** Whether they may have filled much memory between them. */
+    static boolean areHeavy(List<Attempt> attempts) {
+        return attempts.stream().anyMatch(Attempt::isHeavy)
+                || attempts.stream().mapToLong(each -> each.movedBytes.get()).sum() >= HEAVY_BYTES;
+    }
+
+    boolean isSuspect() {
+        return isSuspect;
+    }
+
+    /** These rows have gone to the engine or come from it. */
+    void count(ColumnBatch rows) {
+        movedBytes.addAndGet(rows.sizeBytes());
     }
 
     void connected(EngineSocket value) {

@@ -27,6 +27,9 @@ public final class Delivery {
     /** Tasks are sized to give far less, so only one over a long backlog of hot rows comes near this. */
     public static final long MAX_AHEAD_BYTES = 1 << 30;
 
+    /** A batch of more than this is a single row. */
+    public static final int HUGE_BYTES = 8 << 20;
+
     /** Each has this much heap of its own, so that a small result never goes to disk. */
     private static final long OWN_BYTES = 256 << 10;
 
@@ -41,11 +44,51 @@ public final class Delivery {
      *
      * @param largeRows admits rows too large to be sliced into their readers' hands
      * @param inHand counts those in the node's pool
+     * @param arriving admits huge rows from tasks, until they have a place
+     * @param homeless admits those that have found none, and wait for their readers
      */
-    record Room(SpareMemory heap, Supplier<Engine.Spool> spools, MemoryPool largeRows, SpareMemory inHand) {
+    record Room(
+            SpareMemory heap,
+            Supplier<Engine.Spool> spools,
+            MemoryPool largeRows,
+            SpareMemory inHand,
+            MemoryPool arriving,
+            MemoryPool homeless) {
         static Room of(MemoryPool node, Supplier<Engine.Spool> spools) {
             // Requests may take two thirds of a pool, which makes as much as there is spare heap.
-            return new Room(node.newSpare(), spools, new MemoryPool(node.stepBytes() * 3 / 4), node.newSpare());
+            long bytes = node.stepBytes() * 3 / 4;
+            return new Room(
+                    node.newSpare(),
+                    spools,
+                    new MemoryPool(bytes),
+                    node.newSpare(),
+                    new MemoryPool(bytes),
+                    new MemoryPool(bytes));
+        }
+    }
+
+    /** The pages of one task. Without turns, every node of the cluster could send a huge row at the same time. */
+    public final class Arrivals implements AutoCloseable {
+        private MemoryPool.@Nullable Reservation turn;
+
+        /** @param check throws if the task has been given up, and takes no lock */
+        public void awaitRoomForHugeRow(Runnable check) {
+            if (room != null) {
+                turn = room.arriving().forRequest(ColumnBatch.MAX_WRITE_BYTES, patience(), check);
+            }
+        }
+
+        public Parcel pack(List<ColumnBatch> page, long taskBytes) {
+            return Delivery.this.pack(page, taskBytes, this::close);
+        }
+
+        /** Ends its turn. It may wait for another afterwards. */
+        @Override
+        public void close() {
+            if (turn != null) {
+                turn.close();
+                turn = null;
+            }
         }
     }
 
@@ -62,6 +105,7 @@ public final class Delivery {
     private long creditBytes;
 
     private @Nullable Runnable endOfLargeRow;
+    private boolean isReaderWaiting;
     private boolean ended;
 
     /** @param room null if the reader never stops for long, and has the memory for what it reads */
@@ -75,14 +119,19 @@ public final class Delivery {
      *
      * @param taskBytes what the task has given before
      */
-    public Parcel pack(List<ColumnBatch> page, long taskBytes) {
+    Parcel pack(List<ColumnBatch> page, long taskBytes) {
+        return pack(page, taskBytes, () -> {});
+    }
+
+    private Parcel pack(List<ColumnBatch> page, long taskBytes, Runnable beforeWaiting) {
         if (room == null) {
             return Parcel.onHeap(page, null);
         }
         long bytes = Parcel.sizeOf(page);
         boolean isInStep = taskBytes > MAX_AHEAD_BYTES;
         if (isInStep) {
-            awaitCredit(bytes);
+            awaitHolding(room, bytes, beforeWaiting, () -> creditBytes > 0 || readBytes == addedBytes);
+            spendCredit(bytes);
         }
         while (true) {
             long readBefore;
@@ -102,10 +151,14 @@ public final class Delivery {
             if (spilled != null) {
                 return spilled;
             }
-            if (unreadBytes == 0) {
-                return Parcel.onHeap(page, null);
+            // Only a reader that is waiting for it will count a huge row.
+            BooleanSupplier isWanted = () -> readBytes == addedBytes && (bytes <= HUGE_BYTES || isReaderWaiting);
+            awaitHolding(room, bytes, beforeWaiting, () -> readBytes > readBefore || isWanted.getAsBoolean());
+            synchronized (this) {
+                if (readBytes == readBefore) {
+                    return Parcel.onHeap(page, null);
+                }
             }
-            await(() -> readBytes > readBefore);
         }
     }
 
@@ -130,7 +183,10 @@ public final class Delivery {
         letGo();
         Parcel parcel;
         synchronized (this) {
+            isReaderWaiting = true;
+            notifyAll();
             await(() -> !parcels.isEmpty() || ended);
+            isReaderWaiting = false;
             parcel = parcels.peek();
         }
         if (parcel == null) {
@@ -182,6 +238,10 @@ public final class Delivery {
         unread.forEach(Parcel::close);
     }
 
+    boolean isForClient() {
+        return room != null;
+    }
+
     public boolean hasFailed() {
         return failure != null;
     }
@@ -196,8 +256,7 @@ public final class Delivery {
 
     /** Waits for its turn holding nothing that is waited for, or fails with OVERLOADED. */
     private void admit(Room room, long bytes) {
-        Deadline patience = deadline.atMostMillis(Math.min(MAX_WAIT_MILLIS, deadline.remainingMillis() * 3L / 4));
-        MemoryPool.Reservation turn = room.largeRows().forRequest(bytes, patience, this::check);
+        MemoryPool.Reservation turn = room.largeRows().forRequest(bytes, patience(), this::check);
         room.inHand().take(bytes);
         synchronized (this) {
             endOfLargeRow = () -> {
@@ -217,8 +276,24 @@ public final class Delivery {
         }
     }
 
-    private synchronized void awaitCredit(long bytes) {
-        await(() -> creditBytes > 0 || readBytes == addedBytes);
+    private Deadline patience() {
+        return deadline.atMostMillis(Math.min(MAX_WAIT_MILLIS, deadline.remainingMillis() * 3L / 4));
+    }
+
+    /** Waits with a page in hand. Too many huge ones fail with OVERLOADED, since the wait may be long. */
+    private void awaitHolding(Room room, long bytes, Runnable beforeWaiting, BooleanSupplier condition) {
+        synchronized (this) {
+            if (condition.getAsBoolean()) {
+                return;
+            }
+        }
+        try (MemoryPool.Reservation _ = bytes > HUGE_BYTES ? room.homeless().forRequest(bytes) : null) {
+            beforeWaiting.run();
+            await(condition);
+        }
+    }
+
+    private synchronized void spendCredit(long bytes) {
         creditBytes -= bytes;
     }
 

@@ -17,6 +17,9 @@ public record EngineLauncher(Path directory, long memoryBytes, long maxBytes, in
     /** What the process prints once it takes statements. */
     public static final String READY = "ready";
 
+    /** Rows of this size are worth the time that it takes to give their memory back at once. */
+    public static final int LARGE_BYTES = 4 << 20;
+
     private static final String MAIN_CLASS = "io.tidewater.scan.engine.duck.EngineMain";
 
     private static final List<String> JVM_FLAGS = List.of(
@@ -24,6 +27,10 @@ public record EngineLauncher(Path directory, long memoryBytes, long maxBytes, in
             "-XX:+UseSerialGC",
             "-Xms24m",
             "-Xmn12m",
+            // What a collection frees goes back to the system.
+            "-XX:MinHeapFreeRatio=5",
+            "-XX:MaxHeapFreeRatio=20",
+            "-XX:-ShrinkHeapInSteps",
             "-XX:CICompilerCount=2",
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
@@ -62,6 +69,10 @@ public record EngineLauncher(Path directory, long memoryBytes, long maxBytes, in
         builder.environment().keySet().removeIf(name -> name.matches("(AWS|TIDEWATER)_.*|.*JAVA.*_OPTIONS"));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+        // Both allocators would keep what large rows have left, and that counts toward the limit.
+        builder.environment().putIfAbsent("DUCKDB_JE_MALLOC_CONF", "oversize_threshold:" + LARGE_BYTES);
+        builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", Integer.toString(LARGE_BYTES));
+        builder.environment().putIfAbsent("MALLOC_TRIM_THRESHOLD_", Integer.toString(2 * LARGE_BYTES));
         try {
             return new EngineProcess(builder.redirectErrorStream(true).start(), socket);
         } catch (IOException e) {

@@ -7,6 +7,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,7 +102,7 @@ final class EngineProcess {
 
     /** DuckDB had no memory for the statement, and lives on. */
     Loss refuse(Attempt attempt) {
-        Loss loss = lossOf(attempt, Loss.Cause.MEMORY);
+        Loss loss = lossOf(attempt, Loss.Cause.REFUSED);
         if (attempt.isHeavy() && !loss.isToBlame()) {
             heavyGoneAtNanos = System.nanoTime() + HEAVY_LINGERS_NANOS;
         }
@@ -153,13 +154,16 @@ final class EngineProcess {
     }
 
     private Loss lossOf(Attempt attempt, Loss.Cause cause) {
-        Loss.Company company = heavyGoneAtNanos - System.nanoTime() > 0
-                ? Loss.Company.HEAVY
-                : attempts.stream()
-                        .filter(other -> !other.equals(attempt))
-                        .map(other -> other.isHeavy() ? Loss.Company.HEAVY : Loss.Company.LIGHT)
-                        .max(Loss.Company::compareTo)
-                        .orElse(Loss.Company.NONE);
+        List<Attempt> others =
+                attempts.stream().filter(other -> !other.equals(attempt)).toList();
+        Loss.Company company;
+        if (others.stream().anyMatch(Attempt::isSuspect) && cause != Loss.Cause.REFUSED) {
+            company = Loss.Company.SUSPECT;
+        } else if (heavyGoneAtNanos - System.nanoTime() > 0 || Attempt.areHeavy(others)) {
+            company = Loss.Company.HEAVY;
+        } else {
+            company = others.isEmpty() ? Loss.Company.NONE : Loss.Company.LIGHT;
+        }
         return new Loss(cause, attempt.isHeavy(), company);
     }
 }

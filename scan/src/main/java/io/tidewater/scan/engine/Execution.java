@@ -28,25 +28,64 @@ final class Execution implements BatchStream {
     private final CompletableFuture<List<ResultColumn>> parameterTypes = new CompletableFuture<>();
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
     private volatile @Nullable Attempt current;
-    private boolean hasGivenRows;
+    private final long fingerprint;
+    private GivenRows given = new GivenRows();
+    private Holdback held;
 
     Execution(Statement statement, boolean describes, Delivery batches, Deadline deadline) {
         this.bindings = new Bindings(statement.inputs());
         this.request = bindings.request(describes, statement.sql(), Parameters.toRow(statement.parameters()));
         this.deadline = deadline;
         this.batches = batches;
+        this.held = new Holdback(Delivery.MAX_AHEAD_BYTES, batches::put);
+        this.fingerprint = statement.fingerprint() + (describes ? 1 : 0);
     }
 
-    /** Runs the statement to its end, and again if it was lost through no fault of its own and has left no trace. */
+    /** Runs the statement to its end, and again if it was lost through no fault of its own. */
     void produce(Supervisor supervisor) {
-        Loss loss = attempt(supervisor.process(deadline));
-        for (int attempts = 1; loss != null; attempts++) {
-            if (!loss.deservesRerun() || attempts == MAX_ATTEMPTS || hasGivenRows || !bindings.rewind()) {
-                throw loss.toException();
+        try (Suspects.Seat seat = supervisor.suspects().admit(fingerprint, deadline, batches::check)) {
+            Loss loss = attempt(supervisor.process(deadline), seat);
+            for (int attempts = 1; loss != null; attempts++) {
+                boolean isVictim = loss.cause() != Loss.Cause.REFUSED && judge(loss, seat);
+                if (!(isVictim || loss.deservesRerun()) || attempts == MAX_ATTEMPTS || !bindings.rewind()) {
+                    throw loss.toException();
+                }
+                seat.shelter();
+                startOver();
+                try (Supervisor.Turn _ = supervisor.turnAfter(loss, deadline)) {
+                    loss = attempt(supervisor.process(deadline), seat);
+                }
             }
-            try (Supervisor.Turn _ = supervisor.turnAfter(loss, deadline)) {
-                loss = attempt(supervisor.process(deadline));
-            }
+            given.requireRepeated();
+            seat.acquit();
+            held.release();
+        } finally {
+            held.close();
+        }
+    }
+
+    /** Returns whether another statement is likelier to have ended the process, as when this one had come as far as its rows. */
+    private boolean judge(Loss loss, Suspects.Seat seat) {
+        if (loss.isToBlame()) {
+            seat.charge(true);
+            return false;
+        }
+        if (given.rowCount() > 0) {
+            return true;
+        }
+        if (!loss.deservesRerun()) {
+            seat.charge(false);
+        }
+        return false;
+    }
+
+    private void startOver() {
+        if (held.hasPassedOn()) {
+            given.startOver();
+        } else {
+            held.close();
+            held = new Holdback(Delivery.MAX_AHEAD_BYTES, batches::put);
+            given = new GivenRows();
         }
     }
 
@@ -97,15 +136,18 @@ final class Execution implements BatchStream {
     }
 
     /** Null if the statement has come to its end. */
-    private @Nullable Loss attempt(EngineProcess process) {
-        Attempt attempt = new Attempt();
+    private @Nullable Loss attempt(EngineProcess process, Suspects.Seat seat) {
+        Attempt attempt = new Attempt(seat.hasTurn());
         Reply last;
         try (EngineSocket socket = process.connect(attempt)) {
             current = attempt;
-            last = converse(attempt, socket);
+            last = converse(attempt, socket, seat);
         } catch (IOException _) {
             return process.lose(attempt);
         } catch (RuntimeException e) {
+            if (attempt.isStuck()) {
+                seat.charge(true);
+            }
             process.release(attempt);
             throw e;
         } finally {
@@ -122,7 +164,7 @@ final class Execution implements BatchStream {
     }
 
     /** Returns the last reply. Whatever happens, the engine has stopped working on the statement by then. */
-    private Reply converse(Attempt attempt, EngineSocket socket) throws IOException {
+    private Reply converse(Attempt attempt, EngineSocket socket, Suspects.Seat seat) throws IOException {
         Map<Integer, Feed> feeds = new HashMap<>();
         try {
             batches.check();
@@ -130,22 +172,11 @@ final class Execution implements BatchStream {
                 socket.send(request);
                 return request;
             });
-            while (true) {
-                Reply reply = attempt.await(socket::readReply);
-                switch (reply) {
-                    case Reply.Bound _ -> bound.complete(true);
-                    case Reply.ParameterTypes(var types) -> parameterTypes.complete(types);
-                    case Reply.Columns(var list) -> columns.complete(list);
-                    case Reply.Rows(var batch) -> {
-                        hasGivenRows = true;
-                        give(batches.pack(List.of(batch), 0));
-                    }
-                    case Reply.Wanted wanted -> feed(wanted, feeds, attempt, socket);
-                    case Reply.Done _, Reply.Failed _ -> {
-                        return reply;
-                    }
-                }
+            Reply last;
+            while ((last = follow(attempt.await(socket::readReply), feeds, attempt, socket)) == null) {
+                passOn(seat);
             }
+            return last;
         } catch (IOException e) {
             if (!attempt.isCancelled()) {
                 throw e;
@@ -159,15 +190,38 @@ final class Execution implements BatchStream {
         }
     }
 
-    /** The next rows stay with the engine until the reader is ready for them. */
-    private void give(Parcel rows) {
-        try {
-            batches.put(rows);
-        } catch (RuntimeException e) {
-            rows.close();
-            throw e;
+    /** Returns the reply if it is the last. No frame refers to its rows afterwards, while the reader is awaited. */
+    private @Nullable Reply follow(Reply reply, Map<Integer, Feed> feeds, Attempt attempt, EngineSocket socket) {
+        switch (reply) {
+            case Reply.Bound _ -> bound.complete(true);
+            case Reply.ParameterTypes(var types) -> parameterTypes.complete(types);
+            case Reply.Columns(var list) -> columns.complete(list);
+            case Reply.Rows(var batch) -> {
+                attempt.count(batch);
+                List<ColumnBatch> fresh = given.newOf(List.of(batch));
+                if (!fresh.isEmpty()) {
+                    held.add(batches.pack(fresh, held.hasPassedOn() ? 0 : held.addedBytes()));
+                    given.add(fresh);
+                }
+            }
+            case Reply.Wanted wanted -> feed(wanted, feeds, attempt, socket);
+            case Reply.Done _, Reply.Failed _ -> {
+                return reply;
+            }
         }
-        batches.awaitReader();
+        return null;
+    }
+
+    /** Once rows have left, the next stay with the engine until the reader is ready for them. */
+    private void passOn(Suspects.Seat seat) {
+        if (given.rowCount() > 0 && (held.hasPassedOn() || !seat.isBesideSuspect())) {
+            // Scans, views and indexes do their lost work again.
+            if (batches.isForClient()) {
+                seat.shelter();
+            }
+            held.release();
+            batches.awaitReader();
+        }
         batches.check();
     }
 
@@ -175,6 +229,7 @@ final class Execution implements BatchStream {
         Portion portion = bindings.whileValid(() -> feeds.computeIfAbsent(
                         wanted.scan(), _ -> new Feed(wanted, bindings.source(wanted.slot())))
                 .next());
+        attempt.count(portion.batch());
         if (portion.isLast()) {
             feeds.remove(wanted.scan());
         }

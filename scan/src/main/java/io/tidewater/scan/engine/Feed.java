@@ -63,20 +63,19 @@ final class Feed {
             nextRow += count;
             rows += count;
         }
-        Portion portion = new Portion(wanted.scan(), rows, builder.build(), false);
-        dropLargeRows(portion);
-        return portion;
-    }
-
-    /** DuckDB may never ask for more, and does not say so. */
-    private void dropLargeRows(Portion sent) {
-        if (piece != null && nextRow == piece.toRow()) {
+        // DuckDB may never ask for more, and does not say so. Large rows are dropped as soon as they have been copied.
+        boolean isSpent = piece != null && nextRow == piece.toRow();
+        if (isSpent) {
             piece = null;
-            pieces.letGo();
         }
-        if (sent.batch().sizeBytes() > 3 * PORTION_BYTES) {
+        Portion portion = new Portion(wanted.scan(), rows, builder.build(), false);
+        if (portion.batch().sizeBytes() > 3 * PORTION_BYTES) {
             builder = newBuilder();
         }
+        if (isSpent) {
+            pieces.letGo();
+        }
+        return portion;
     }
 
     private BatchBuilder newBuilder() {

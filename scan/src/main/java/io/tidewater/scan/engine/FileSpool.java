@@ -10,7 +10,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class FileSpool implements Engine.Spool {
     private static final long MAX_HEAP_BYTES = 16 << 20;
     private static final int BUFFER_BYTES = 64 << 10;
+
+    /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
+    private static final int PART_BYTES = 256 << 10;
 
     /** The bytes that all of a node's spools may still take. */
     record Budget(Path directory, SpareMemory heap, AtomicLong diskBytes) {}
@@ -111,7 +113,10 @@ final class FileSpool implements Engine.Spool {
             }
             try (var out = new DataOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
                 out.writeInt(batch.sizeBytes());
-                out.write(batch.bytes().toArray(ValueLayout.JAVA_BYTE));
+                byte[] bytes = batch.asArray();
+                for (int offset = 0; offset < bytes.length; offset += PART_BYTES) {
+                    out.write(bytes, offset, Math.min(PART_BYTES, bytes.length - offset));
+                }
             }
             spilledBatches++;
         } catch (IOException e) {
@@ -160,7 +165,9 @@ final class FileSpool implements Engine.Spool {
             }
             try {
                 byte[] bytes = new byte[in.readInt()];
-                in.readFully(bytes);
+                for (int offset = 0; offset < bytes.length; offset += PART_BYTES) {
+                    in.readFully(bytes, offset, Math.min(PART_BYTES, bytes.length - offset));
+                }
                 batchesLeft--;
                 return ColumnBatch.of(bytes);
             } catch (IOException e) {

@@ -12,6 +12,8 @@ import io.tidewater.core.TidewaterException;
 record Loss(Cause cause, boolean isHeavy, Company company) {
     enum Cause {
         MEMORY,
+        /** DuckDB had no more memory to give, and the process lives on. */
+        REFUSED,
         CRASH,
         /** The process was ended from outside, or because of a statement that has been cancelled. */
         STOPPED
@@ -21,12 +23,14 @@ record Loss(Cause cause, boolean isHeavy, Company company) {
     enum Company {
         NONE,
         LIGHT,
-        HEAVY
+        HEAVY,
+        /** One of them has been in a process that was lost before. */
+        SUSPECT
     }
 
     boolean isToBlame() {
         return switch (cause) {
-            case MEMORY -> company == Company.NONE || (isHeavy && company == Company.LIGHT);
+            case MEMORY, REFUSED -> company == Company.NONE || (isHeavy && company == Company.LIGHT);
             case CRASH -> company == Company.NONE;
             case STOPPED -> false;
         };
@@ -34,11 +38,15 @@ record Loss(Cause cause, boolean isHeavy, Company company) {
 
     /** Heavy statements that did not fit together would only meet again. */
     boolean deservesRerun() {
-        return !isToBlame() && !(cause == Cause.MEMORY && isHeavy);
+        return !isToBlame() && (company == Company.SUSPECT || !(isForMemory() && isHeavy));
+    }
+
+    boolean isForMemory() {
+        return cause == Cause.MEMORY || cause == Cause.REFUSED;
     }
 
     TidewaterException toException() {
-        if (cause == Cause.MEMORY) {
+        if (isForMemory()) {
             return isToBlame()
                     ? QueryErrors.of(
                             ErrorCode.TOO_LARGE,

@@ -63,7 +63,7 @@ public final class Results {
                 .flatMap(part -> slices(part, maxBytes));
     }
 
-    private static ColumnBatch rowsOf(ColumnBatch batch, int fromRow, int toRow) {
+    static ColumnBatch rowsOf(ColumnBatch batch, int fromRow, int toRow) {
         BatchBuilder part = new BatchBuilder(storedColumnsOf(batch));
         for (int index = 0; index < batch.columnCount(); index++) {
             part.column(index).addRows(batch.column(index), fromRow, toRow);

@@ -1,5 +1,7 @@
 package io.tidewater.scan.engine;
 
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,5 +16,12 @@ import org.jspecify.annotations.Nullable;
 public record Statement(String sql, List<? extends @Nullable Object> parameters, Map<String, Input> inputs) {
     public static Statement of(String sql) {
         return new Statement(sql, List.of(), Map.of());
+    }
+
+    /** The same whenever a client repeats it. Instants are left out, since one of them is the time of its start. */
+    long fingerprint() {
+        Object[] values =
+                parameters.stream().filter(value -> !(value instanceof Instant)).toArray();
+        return ((long) sql.hashCode() << Integer.SIZE) + Arrays.deepHashCode(values);
     }
 }

@@ -23,6 +23,7 @@ final class Supervisor implements AutoCloseable {
     private static final long MAX_TURN_WAIT_MILLIS = 2_000;
 
     private final Semaphore turn = new Semaphore(1, true);
+    private final Suspects suspects = new Suspects(Deadline::nowMillis);
     private final EngineLauncher launcher;
     private final LongAdder restarts;
     private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
@@ -47,6 +48,10 @@ final class Supervisor implements AutoCloseable {
                 this::supervise, Thread.ofPlatform().name("engine-supervisor").daemon()::start);
     }
 
+    Suspects suspects() {
+        return suspects;
+    }
+
     void start() {
         wanted.complete(true);
     }
@@ -63,7 +68,7 @@ final class Supervisor implements AutoCloseable {
     Turn turnAfter(Loss loss, Deadline deadline) {
         process(deadline);
         try {
-            Thread.sleep(loss.isHeavy() || loss.cause() == Loss.Cause.MEMORY ? YIELD_MILLIS : 0);
+            Thread.sleep(loss.isHeavy() || loss.isForMemory() ? YIELD_MILLIS : 0);
             return loss.cause() == Loss.Cause.CRASH
                             && turn.tryAcquire(
                                     deadline.atMostMillis(MAX_TURN_WAIT_MILLIS).remainingMillis(),

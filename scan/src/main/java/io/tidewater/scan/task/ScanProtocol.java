@@ -14,12 +14,17 @@ import io.tidewater.scan.Wait.Cause;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator and its workers say to each other. The coordinator pulls each page, which is the back pressure. */
 public final class ScanProtocol {
     /** Drawn at random by the coordinator, so that it can cancel before the first page. */
-    public record TaskId(long value) {}
+    public record TaskId(long value) {
+        public static TaskId random() {
+            return new TaskId(ThreadLocalRandom.current().nextLong());
+        }
+    }
 
     /** A hedged relay can start a task twice, and two runs may order their rows differently. So pages are asked of a run. */
     public record RunId(TaskId task, long number) {}
@@ -76,6 +81,11 @@ public final class ScanProtocol {
             @Nullable End end,
             boolean fetching) {
         public static final Page FETCHING = new Page(null, List.of(), null, true);
+
+        /** Whether the next page is one huge row, for which the coordinator should find room before it asks. */
+        public boolean announcesHugeRow() {
+            return batches.isEmpty() && end == null && !fetching;
+        }
     }
 
     /**

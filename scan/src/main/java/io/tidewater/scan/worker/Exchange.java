@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Delivery;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.task.ScanProtocol;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's end of one task's result. The task's thread fills a page, and then waits until it has been asked for. */
 final class Exchange {
     private static final int PAGE_BYTES = 1 << 20;
-    private static final int MAX_BATCH_BYTES = 8 << 20;
+    private static final int MAX_BATCH_BYTES = Delivery.HUGE_BYTES;
 
     /** A coordinator asks at once, unless it has frozen, or its reader has stopped and it has no room for more. */
     private static final long STANDSTILL_MILLIS = 5_000;
@@ -93,14 +94,21 @@ final class Exchange {
         isInTheWay = othersWait;
     }
 
-    /** A page is about 1 MiB, or a few when its rows are large, and so fits a frame unless a single row does not. */
+    /** A page is about 1 MiB, or a few when its rows are large. A huge row goes alone, after an empty page that announces it. */
     void add(ColumnBatch batch) {
         Results.slices(batch, MAX_BATCH_BYTES).forEach(slice -> {
-            if (sizeBytes >= PAGE_BYTES) {
+            boolean isHuge = slice.sizeBytes() > MAX_BATCH_BYTES;
+            if (sizeBytes >= (isHuge ? 1 : PAGE_BYTES)) {
+                send(null);
+            }
+            if (isHuge) {
                 send(null);
             }
             batches.add(slice);
             sizeBytes += slice.sizeBytes();
+            if (isHuge) {
+                send(null);
+            }
         });
     }
 

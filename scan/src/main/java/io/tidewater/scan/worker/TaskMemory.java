@@ -1,7 +1,9 @@
 package io.tidewater.scan.worker;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.SpareMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The heap that one task holds. A task waits for it before it reads more than a few rows. The task's thread owns it. */
@@ -23,11 +25,17 @@ final class TaskMemory implements AutoCloseable {
     /**
      * Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it.
      * Long tasks may take only two thirds of that, and wait in a line of their own.
+     *
+     * @param aside lends to tasks that have stood still, and so may again
      */
-    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks) {
+    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks, SpareMemory aside) {
         static Pools of(MemoryPool node) {
             // Requests may take two thirds of a pool, which makes three quarters of what the node's are sure of.
-            return new Pools(node, new MemoryPool(node.stepBytes() * 9 / 8), new MemoryPool(node.stepBytes() * 3 / 4));
+            return new Pools(
+                    node,
+                    new MemoryPool(node.stepBytes() * 9 / 8),
+                    new MemoryPool(node.stepBytes() * 3 / 4),
+                    node.newSpare());
         }
     }
 
@@ -38,6 +46,7 @@ final class TaskMemory implements AutoCloseable {
     private MemoryPool.@Nullable Reservation ofPart;
     private MemoryPool.@Nullable Reservation ofNode;
     private long heldBytes;
+    private boolean isAside;
 
     /** @param check throws if the task has been given up */
     TaskMemory(Pools pools, Deadline deadline, Runnable check) {
@@ -69,12 +78,32 @@ final class TaskMemory implements AutoCloseable {
                         && (pools.part().hasWaitingRequests() || pools.node().hasWaitingRequests()));
     }
 
+    /** For a task that stands still. If others wait for what it holds, it borrows that instead. True if it cannot. */
+    boolean staysInTheWay() {
+        long bytes = heldBytes;
+        if (!isAwaited()) {
+            return false;
+        }
+        if (!pools.aside().tryTake(bytes)) {
+            return true;
+        }
+        close();
+        heldBytes = bytes;
+        isAside = true;
+        return false;
+    }
+
     /** Counts a batch that has turned out larger than was expected, or fails with OVERLOADED. */
     void grow(long largestBytes) {
         long wanted = bytesFor(largestBytes);
         if (ofPart != null && ofNode != null && wanted > heldBytes) {
             ofPart.resize(wanted);
             ofNode.resize(wanted);
+            heldBytes = wanted;
+        } else if (isAside && wanted > heldBytes) {
+            if (!pools.aside().tryTake(wanted - heldBytes)) {
+                throw QueryErrors.overloaded("This node's memory for scans is in use; retry later");
+            }
             heldBytes = wanted;
         }
     }
@@ -87,6 +116,10 @@ final class TaskMemory implements AutoCloseable {
     /** The task may wait for memory again afterwards. */
     @Override
     public void close() {
+        if (isAside) {
+            pools.aside().giveBack(heldBytes);
+        }
+        isAside = false;
         heldBytes = 0;
         if (ofPart != null) {
             ofPart.close();

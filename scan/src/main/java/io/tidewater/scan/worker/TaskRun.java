@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out one task on a worker's thread: first its hot ranges, then its files. */
 final class TaskRun {
-    /** Pinned rows hold up the log, so a reader that stalls for this long loses its query. */
+    /** Pinned rows hold up the log, so a reader that stalls for this long has its task run again. */
     private static final long MAX_PINNED_WAIT_MILLIS = 60_000;
 
     private static final long PIN_CHECK_MILLIS = 100;
@@ -100,7 +100,7 @@ final class TaskRun {
         this.job = task.job();
         this.exchange = exchange;
         this.memory = new TaskMemory(tools.memory(), exchange.deadline(), exchange::check);
-        exchange.giveWayWhile(memory::isAwaited);
+        exchange.giveWayWhile(memory::staysInTheWay);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
         this.picksRows = job.picksRows()

@@ -43,14 +43,13 @@ class ReadPlannerTest {
         List<String> replicas = List.of("a", "b");
         List<Assignment> assignments = List.of(new Assignment(1, "a", 1, replicas, replicas));
         Map<String, Member> members = Map.of("b", new Member("b", 1, "", "", "", Set.of(), Member.State.UP, true));
-        LongFunction<String> standInFor = rows -> ReadPlanner.standIn(
-                "a",
-                new Task(null, null, PositionRanges.of(0, 0, Position.of(3, rows)), List.of(), null, 0),
-                assignments,
-                members);
+        LongFunction<Task> taskOf =
+                rows -> new Task(null, null, PositionRanges.of(0, 0, Position.of(3, rows)), List.of(), null, 0);
 
-        assertThat(standInFor.apply(1_000)).isEqualTo("b");
-        assertThat(standInFor.apply(50_000_000)).isNull();
+        assertThat(ReadPlanner.nodesFor("a", taskOf.apply(1_000), assignments, members))
+                .containsExactly("b");
+        assertThat(ReadPlanner.mayHedge(taskOf.apply(1_000))).isTrue();
+        assertThat(ReadPlanner.mayHedge(taskOf.apply(50_000_000))).isFalse();
     }
 
     @Test

@@ -115,6 +115,27 @@ class DeliveryTest {
     }
 
     @Test
+    void tasksAskForHugeRowsInTurn() {
+        try (Delivery.Arrivals first = new Delivery(room, Deadline.afterMillis(60_000)).new Arrivals();
+                Delivery.Arrivals second = new Delivery(room, Deadline.afterMillis(50)).new Arrivals()) {
+            first.awaitRoomForHugeRow(() -> {});
+
+            assertThatThrownBy(() -> second.awaitRoomForHugeRow(() -> {})).hasMessageContaining("retry later");
+        }
+        assertThat(room.arriving().reservedBytes()).isZero();
+    }
+
+    /** Its reader has had all the rest, but may not be back for long. */
+    @Test
+    void withoutRoomAHugeRowIsNotLeftUncounted() {
+        holding(page(32_500, 1_000), 60_000);
+        Delivery away = new Delivery(room, Deadline.afterMillis(50));
+
+        assertThatThrownBy(() -> away.pack(page(1, 9 * MIB), 0))
+                .hasMessage(QueryErrors.timedOut().getMessage());
+    }
+
+    @Test
     void aTaskThatIsFarAheadKeepsInStepWithTheReader() {
         List<ColumnBatch> page = page(100, 1_000);
         Delivery delivery = holding(page, 50);

@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,17 @@ class EngineProcessTest {
         assertThat(rows("SELECT sum(strlen(text))::BIGINT FROM t", cells)).containsExactly(List.of(1_000L << 20));
     }
 
+    /** The process may take 192 MiB, and the rows come to more. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void largeRowsLeaveNothingBehindInTheProcess() {
+        ColumnBatch row = textRow("x".repeat(14_000_000));
+        Map<String, Input> cells = Map.of("t", new Input.Batches(TEXT, Collections.nCopies(16, row)));
+
+        assertThat(rows("SELECT length(text) FROM t", cells)).hasSize(16).containsOnly(List.of(14_000_000L));
+        assertThat(rows("SELECT max(text) > '' FROM t", cells)).containsExactly(List.of(true));
+    }
+
     @Test
     void aCancelledStatementThatWillNotStopIsKilled() {
         ProcessHandle process = process();
@@ -98,9 +112,10 @@ class EngineProcessTest {
         assertThat(process.isAlive()).isFalse();
     }
 
+    /** A known issue: the result should go on, but only a process of its own could let it. */
     @Test
-    void aStatementThatHasGivenRowsIsNotRunAgain() {
-        BatchStream result = engine.run(Statement.of("FROM range(100000000)"), soon());
+    void expectedFailureOfAResultWhoseRowsComeOtherwiseTheSecondTime() {
+        BatchStream result = engine.run(Statement.of("SELECT random() FROM range(100000000)"), soon());
         assertThat(result.next()).isNotNull();
 
         process().destroyForcibly();
@@ -110,21 +125,59 @@ class EngineProcessTest {
         assertThat(failure.problem().retryAfterMillis()).isPositive();
     }
 
-    /** A known issue: the result should go on, but it shares the process that is killed for the other statement. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    void expectedFailureOfAResultBesideAQueryThatNeverFits() {
+    void aResultGoesOnBesideAQueryThatNeverFits() {
         ProcessHandle shared = process();
-        BatchStream innocent = engine.run(Statement.of("FROM range(100000000)"), soon());
-        assertThat(innocent.next()).isNotNull();
+        BatchStream innocent = engine.runForClient(Statement.of("FROM range(3000000)"), soon());
+        ColumnBatch first = innocent.next();
 
-        TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('x', 40000), 40000))", Map.of());
+        TidewaterException ofCulprit = failureOf("SELECT len(repeat(repeat('y', 40000), 40000))", Map.of());
 
         assertThat(ofCulprit.code()).isIn(ErrorCode.TOO_LARGE, ErrorCode.OVERLOADED);
         assertThat(process().pid()).isNotEqualTo(shared.pid());
-        assertThat(catchThrowableOfType(TidewaterException.class, innocent::drain)
+        assertThat(Stream.concat(Stream.of(first), innocent.drain().stream())
+                        .flatMapToLong(
+                                batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
+                        .toArray())
+                .isEqualTo(LongStream.range(0, 3_000_000).toArray());
+    }
+
+    /** This result could not be run again. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay() {
+        Statement bomb = Statement.of("SELECT len(repeat(repeat('z', 40000), 40000))");
+        assertThat(failureOf(bomb.sql(), Map.of()).code()).isEqualTo(ErrorCode.TOO_LARGE);
+        BatchStream innocent = engine.runForClient(Statement.of("SELECT random() FROM range(3000000)"), soon());
+        int rows = innocent.next().rowCount();
+        ProcessHandle shared = process();
+
+        assertThat(catchThrowableOfType(
+                                TidewaterException.class,
+                                () -> engine.run(bomb, Deadline.afterMillis(4_000))
+                                        .drain())
                         .code())
-                .isEqualTo(ErrorCode.OVERLOADED);
+                .isIn(ErrorCode.OVERLOADED, ErrorCode.TIMEOUT);
+
+        assertThat(rows
+                        + innocent.drain().stream()
+                                .mapToInt(ColumnBatch::rowCount)
+                                .sum())
+                .isEqualTo(3_000_000);
+        assertThat(shared.isAlive()).isTrue();
+        assertThat(failureOf(bomb.sql(), Map.of()).code()).isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void manyLightStatementsWithLargeRowsAreRivalsToo() {
+        List<Attempt> light =
+                Stream.generate(() -> new Attempt(false)).limit(20).toList();
+        assertThat(Attempt.areHeavy(light)).isFalse();
+
+        light.forEach(attempt -> attempt.count(textRow("x".repeat(1 << 20))));
+
+        assertThat(Attempt.areHeavy(light)).isTrue();
     }
 
     @Test

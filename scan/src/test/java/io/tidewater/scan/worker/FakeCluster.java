@@ -29,9 +29,14 @@ final class FakeCluster {
     private final ReadOnlyCluster controller = new ReadOnlyCluster(this::state);
 
     FakeCluster(FakeTable table, Path directory) throws IOException {
+        this(table, directory, Map.of());
+    }
+
+    FakeCluster(FakeTable table, Path directory, Map<String, String> settings) throws IOException {
         this.table = table;
         for (String id : IDS) {
-            nodes.add(new FakeNode(id, Files.createDirectory(directory.resolve(id)), directory, table, controller));
+            nodes.add(new FakeNode(
+                    id, Files.createDirectory(directory.resolve(id)), directory, table, controller, settings));
         }
         LoopbackNode.introduce(nodes.stream().map(node -> node.network).toList());
     }

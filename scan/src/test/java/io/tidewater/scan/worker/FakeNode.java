@@ -52,10 +52,10 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
 
     private final FakeTable table;
 
-    FakeNode(String id, Path directory, Path store, FakeTable table, Cluster cluster) {
+    FakeNode(String id, Path directory, Path store, FakeTable table, Cluster cluster, Map<String, String> settings) {
         this.table = table;
 
-        network = new LoopbackNode(id, directory, Map.of());
+        network = new LoopbackNode(id, directory, settings);
         engine = new DuckEngine(network.context());
         cache = new SparseCache(store, directory);
         worker = new Worker(network.context(), engine, cluster, this, this, cache);

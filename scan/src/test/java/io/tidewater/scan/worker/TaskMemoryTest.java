@@ -19,7 +19,8 @@ class TaskMemoryTest {
         TaskMemory first = new TaskMemory(pools, exchange.deadline(), exchange::check);
         first.await(1_000_000, 0);
         new TaskMemory(pools, exchange.deadline(), () -> {}).await(1_000_000, 0);
-        exchange.giveWayWhile(first::isAwaited);
+        exchange.giveWayWhile(first::staysInTheWay);
+        pools.aside().take(node.stepBytes() / 2);
         assertThat(first.isAwaited()).isFalse();
 
         CompletableFuture<Void> third = CompletableFuture.runAsync(
@@ -30,6 +31,24 @@ class TaskMemoryTest {
         }
 
         third.join();
+    }
+
+    @Test
+    void aTaskThatStandsStillStepsAsideWhileTheNodeCanLend() {
+        TaskMemory first = new TaskMemory(pools, Deadline.afterMillis(120_000), () -> {});
+        first.await(1_000_000, 0);
+        new TaskMemory(pools, Deadline.afterMillis(120_000), () -> {}).await(1_000_000, 0);
+        CompletableFuture<Void> third = CompletableFuture.runAsync(
+                () -> new TaskMemory(pools, Deadline.afterMillis(120_000), () -> {}).await(1_000_000, 0),
+                Thread::startVirtualThread);
+        ScanFixture.await(first::isAwaited);
+
+        assertThat(first.staysInTheWay()).isFalse();
+
+        third.join();
+        assertThat(node.lentBytes()).isPositive();
+        first.close();
+        assertThat(node.lentBytes()).isZero();
     }
 
     @Test

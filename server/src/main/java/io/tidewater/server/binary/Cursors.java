@@ -21,6 +21,9 @@ final class Cursors {
     private static final long IDLE_SECONDS = 60;
     private static final int MAX_OPEN = 1_024;
 
+    /** By then a page has been sent, or counts among the answers that wait for slow clients. */
+    private static final long SENDING_MILLIS = 1_000;
+
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, QueryResult> open = new ConcurrentHashMap<>();
 
@@ -41,6 +44,14 @@ final class Cursors {
             return new QueryPage(null, List.of(), 0);
         }
         return page(result, null);
+    }
+
+    /** A request for the next page waits for this, and then the name is no longer there. */
+    private void letGo(long cursor) {
+        open.computeIfPresent(cursor, (_, result) -> {
+            result.letGo();
+            return result;
+        });
     }
 
     private QueryPage page(QueryResult result, QueryPage.@Nullable Head head) {
@@ -64,6 +75,10 @@ final class Cursors {
             kept = true;
             CompletableFuture.delayedExecutor(IDLE_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
                     .execute(() -> Optional.ofNullable(open.remove(cursor)).ifPresent(QueryResult::close));
+            if (batches.getLast().sizeBytes() > PAGE_BYTES / 2) {
+                CompletableFuture.delayedExecutor(SENDING_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                        .execute(() -> letGo(cursor));
+            }
             return new QueryPage(head, batches, cursor);
         } finally {
             if (!kept) {

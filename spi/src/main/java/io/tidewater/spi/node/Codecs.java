@@ -6,7 +6,6 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
-import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +45,8 @@ public final class Codecs {
                 return ranges.build();
             });
 
-    public static final Codec<List<ColumnBatch>> BATCHES = listOf(of(
-            (batch, out) -> BYTES.encode(batch.bytes().toArray(ValueLayout.JAVA_BYTE), out),
-            in -> ColumnBatch.of(BYTES.decode(in))));
+    public static final Codec<List<ColumnBatch>> BATCHES =
+            listOf(of((batch, out) -> BYTES.encode(batch.asArray(), out), in -> ColumnBatch.of(BYTES.decode(in))));
 
     private Codecs() {}
 

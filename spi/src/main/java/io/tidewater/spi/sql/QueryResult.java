@@ -15,6 +15,9 @@ public interface QueryResult extends AutoCloseable {
     @Nullable
     ColumnBatch next();
 
+    /** Says that the reader has dropped the last rows. Large ones otherwise keep other reads waiting until it asks for more. */
+    default void letGo() {}
+
     @Override
     void close();
 }

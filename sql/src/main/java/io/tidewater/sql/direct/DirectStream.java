@@ -72,6 +72,11 @@ public final class DirectStream implements BatchStream {
         return handedOver == null ? null : handedOver.next();
     }
 
+    @Override
+    public void letGo() {
+        (handedOver == null ? input : handedOver).letGo();
+    }
+
     /** Whoever starts the engine's statement also ends it. */
     @Override
     public void close() {

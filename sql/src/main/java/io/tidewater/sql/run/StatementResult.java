@@ -51,6 +51,11 @@ final class StatementResult implements QueryResult {
     }
 
     @Override
+    public void letGo() {
+        rows.letGo();
+    }
+
+    @Override
     public void close() {
         if (query.state() != RunningQuery.State.FINISHED) {
             query.end(RunningQuery.cancelled());

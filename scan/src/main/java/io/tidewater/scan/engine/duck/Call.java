@@ -141,14 +141,17 @@ final class Call {
     private void receivePortions() {
         try {
             while (true) {
-                Portion portion = socket.readPortion();
-                CompletableFuture<Portion> asked = awaited.remove(portion.scan());
-                if (asked != null) {
-                    asked.complete(portion);
-                }
+                receive(socket.readPortion());
             }
         } catch (IOException _) {
             // The statement is over, or cancelled.
+        }
+    }
+
+    private void receive(Portion portion) {
+        CompletableFuture<Portion> asked = awaited.remove(portion.scan());
+        if (asked != null) {
+            asked.complete(portion);
         }
     }
 

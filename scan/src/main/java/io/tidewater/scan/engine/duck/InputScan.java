@@ -1,5 +1,6 @@
 package io.tidewater.scan.engine.duck;
 
+import io.tidewater.scan.engine.EngineLauncher;
 import io.tidewater.scan.engine.wire.Portion;
 import io.tidewater.scan.engine.wire.Request;
 import java.lang.foreign.Arena;
@@ -22,6 +23,7 @@ final class InputScan {
     private @Nullable CompletableFuture<Portion> coming;
     private @Nullable Portion portion;
     private int nextRow;
+    private boolean hasEnded;
 
     InputScan(Relations relations, int slot, long[] projection) {
         this.call = relations.call();
@@ -38,10 +40,23 @@ final class InputScan {
 
     /** A chunk never spans portions, which also bounds the text in it. */
     void fill(long chunk) {
-        if (portion == null || (nextRow == portion.rowCount() && !portion.isLast())) {
+        int droppedBytes = copyInto(chunk);
+        if (droppedBytes > 0) {
+            Garbage.dropped(droppedBytes);
+        }
+    }
+
+    /** Returns the size of the portion if it is done with that. */
+    private int copyInto(long chunk) {
+        if (hasEnded) {
+            Duck.DATA_CHUNK_SET_SIZE.call(chunk, 0);
+            return 0;
+        }
+        if (portion == null) {
             portion = (coming == null ? call.ask(scan, slot, columns) : coming).join();
             nextRow = 0;
-            coming = source.isAtHand() && !portion.isLast() ? call.ask(scan, slot, columns) : null;
+            boolean isSmall = portion.batch().sizeBytes() < EngineLauncher.LARGE_BYTES;
+            coming = source.isAtHand() && isSmall && !portion.isLast() ? call.ask(scan, slot, columns) : null;
         }
         int count = Math.min(Duck.VECTOR_ROWS, portion.rowCount() - nextRow);
         try (Arena arena = Arena.ofConfined()) {
@@ -52,5 +67,12 @@ final class InputScan {
         }
         nextRow += count;
         Duck.DATA_CHUNK_SET_SIZE.call(chunk, count);
+        if (nextRow < portion.rowCount()) {
+            return 0;
+        }
+        int bytes = portion.batch().sizeBytes();
+        hasEnded = portion.isLast();
+        portion = null;
+        return bytes;
     }
 }

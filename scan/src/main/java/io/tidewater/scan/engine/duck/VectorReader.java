@@ -36,7 +36,7 @@ final class VectorReader {
             Pattern.compile("\"[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+\"|(NaN|-?Infinity)");
 
     private final List<ResultColumn> columns;
-    private final BatchBuilder builder;
+    private BatchBuilder builder;
     private final int fixedRowBytes;
 
     VectorReader(List<ResultColumn> columns) {
@@ -61,9 +61,20 @@ final class VectorReader {
             for (int column = 0; column < data.length; column++) {
                 copy(column, data[column], validity[column], from, to);
             }
-            batches.accept(builder.build());
+            Garbage.dropped(send(batches));
             from = to;
         }
+    }
+
+    /** Returns the bytes that it has dropped. */
+    private int send(Consumer<ColumnBatch> batches) {
+        ColumnBatch batch = builder.build();
+        if (batch.sizeBytes() > 2 * SPLIT_BYTES) {
+            builder = new BatchBuilder(Results.carriersOf(columns));
+            Garbage.dropped(batch.sizeBytes());
+        }
+        batches.accept(batch);
+        return batch.sizeBytes();
     }
 
     private int endOfBatch(long[] data, long[] validity, int from, int rows) {

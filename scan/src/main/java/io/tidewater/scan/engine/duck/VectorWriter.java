@@ -7,6 +7,7 @@ import static io.tidewater.scan.engine.duck.Duck.MEMORY;
 
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.EngineLauncher;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -63,7 +64,8 @@ final class VectorWriter {
                 MemorySegment.copy(source.bytes(), bytesOffset + start, MEMORY, string + 4, length);
             } else {
                 if (scratch.byteSize() < length) {
-                    scratch = arena.allocate(Math.max(2L * length, 1024));
+                    scratch =
+                            arena.allocate(length < EngineLauncher.LARGE_BYTES ? Math.max(2L * length, 1024) : length);
                 }
                 MemorySegment.copy(source.bytes(), bytesOffset + start, scratch, 0, length);
                 Duck.UNSAFE_VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, row, scratch.address(), length);

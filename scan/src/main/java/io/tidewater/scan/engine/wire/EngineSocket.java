@@ -15,7 +15,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.ValueLayout;
 import java.net.StandardSocketOptions;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
@@ -219,10 +218,7 @@ public final class EngineSocket implements Closeable {
     }
 
     private void writeBatch(ColumnBatch batch) throws IOException {
-        writeBytes(
-                batch.bytes().heapBase().orElse(null) instanceof byte[] whole && whole.length == batch.sizeBytes()
-                        ? whole
-                        : batch.bytes().toArray(ValueLayout.JAVA_BYTE));
+        writeBytes(batch.asArray());
     }
 
     private ColumnBatch readBatch() throws IOException {

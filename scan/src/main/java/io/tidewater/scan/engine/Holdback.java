@@ -1,15 +1,14 @@
-package io.tidewater.scan.coordinator;
+package io.tidewater.scan.engine;
 
-import io.tidewater.scan.engine.Parcel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Keeps rows from a scan's reader for as long as there is room, so that the work which made them can still be thrown away and
+ * Keeps rows from their reader for as long as there is room, so that the work which made them can still be thrown away and
  * done again. Any thread may call, and none is kept waiting.
  */
-final class Holdback implements AutoCloseable {
+public final class Holdback implements AutoCloseable {
     private final long maxBytes;
     private final Consumer<Parcel> next;
     private final Queue<Parcel> held = new ArrayDeque<>();
@@ -18,12 +17,12 @@ final class Holdback implements AutoCloseable {
     private boolean passedOn;
 
     /** @param next owns a parcel unless it throws */
-    Holdback(long maxBytes, Consumer<Parcel> next) {
+    public Holdback(long maxBytes, Consumer<Parcel> next) {
         this.maxBytes = maxBytes;
         this.next = next;
     }
 
-    synchronized void add(Parcel parcel) {
+    public synchronized void add(Parcel parcel) {
         held.add(parcel);
         addedBytes += parcel.sizeBytes();
         if (released || addedBytes > maxBytes || !parcel.isCounted()) {
@@ -32,7 +31,7 @@ final class Holdback implements AutoCloseable {
     }
 
     /** Passes on what is held, and from now on all that comes. */
-    synchronized void release() {
+    public synchronized void release() {
         released = true;
         while (!held.isEmpty()) {
             passedOn = true;
@@ -41,12 +40,12 @@ final class Holdback implements AutoCloseable {
         }
     }
 
-    synchronized long addedBytes() {
+    public synchronized long addedBytes() {
         return addedBytes;
     }
 
-    /** Whether any row has left, after which the work cannot be done again. */
-    synchronized boolean hasPassedOn() {
+    /** Whether any row has left, after which only {@link GivenRows} lets the work be done again. */
+    public synchronized boolean hasPassedOn() {
         return passedOn;
     }
 
