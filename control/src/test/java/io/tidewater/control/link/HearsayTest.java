@@ -8,8 +8,10 @@ import io.tidewater.control.protocol.ControlProtocol.Sync;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
+import io.tidewater.control.store.RecordCheck;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +97,13 @@ class HearsayTest {
                 Set.of(Member.Role.INGEST),
                 Member.State.UP,
                 false);
-        ControllerLink link =
-                new ControllerLink(member, sockets.context().peers(), List.of("voter"), () -> 0, _ -> false);
+        ControllerLink link = new ControllerLink(
+                member,
+                sockets.context().peers(),
+                List.of("voter"),
+                () -> 0,
+                new RecordCheck(new MemoryObjectStore(), member),
+                () -> false);
         link.start(new CompletableFuture<>());
         opened.addAll(List.of(sockets, link));
         return new Node(sockets, member, link);
