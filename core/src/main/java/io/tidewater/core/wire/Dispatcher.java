@@ -291,7 +291,7 @@ public final class Dispatcher<C> {
                 return;
             }
             Problem problem = cause instanceof CorruptedFrameException
-                    ? Problem.of(ErrorCode.INVALID_REQUEST, "A frame is damaged: " + cause.getMessage())
+                    ? Problem.of(ErrorCode.UNAVAILABLE, "A frame is damaged: " + cause.getMessage())
                     : describe(cause);
             context.writeAndFlush(Frames.encode(context.alloc(), Frames.FAILURE, 0, 0, Frames.PROBLEM, problem))
                     .addListener(ChannelFutureListener.CLOSE);

@@ -1,7 +1,6 @@
 package io.tidewater.core.wire;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
@@ -43,7 +42,7 @@ public final class Doorway {
     /** Takes a new connection. One that lacks the TLS that it needs gets far enough to be told so in its own protocol. */
     public void enter(Channel channel) {
         if (tls != null) {
-            channel.pipeline().addLast(new OptionalSslHandler(tls));
+            channel.pipeline().addLast(Tls.answering(tls));
         }
         channel.attr(ENTERED).set(this);
         Channel oldest;

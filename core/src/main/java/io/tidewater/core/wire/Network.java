@@ -152,8 +152,7 @@ public final class Network implements AutoCloseable {
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(initializer(channel -> {
                     if (tls != null) {
-                        channel.pipeline()
-                                .addLast(tls.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+                        channel.pipeline().addLast(Tls.calling(tls, channel.alloc(), address));
                     }
                     setUp.accept(channel);
                 }))

@@ -1,8 +1,16 @@
 package io.tidewater.core.wire;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -44,5 +52,39 @@ public final class Tls {
     /** The same trust for the JDK's HTTP client, which verifies host names itself. */
     public static SSLContext forHttpClient(@Nullable Path caFile) {
         return trusting(caFile).context();
+    }
+
+    /** The handler for a connection to {@code peer}. */
+    public static SslHandler calling(SslContext context, ByteBufAllocator allocator, InetSocketAddress peer) {
+        return onHeap(context.newHandler(allocator, peer.getHostString(), peer.getPort()));
+    }
+
+    /** The handler for an accepted connection. It leaves an {@link SslHandler} in its place if the caller begins with TLS. */
+    static ChannelHandler answering(SslContext context) {
+        return new OptionalSslHandler(context) {
+            @Override
+            protected SslHandler newSslHandler(ChannelHandlerContext channel, SslContext tls) {
+                return onHeap(tls.newHandler(channel.alloc()));
+            }
+        };
+    }
+
+    /**
+     * Records are decrypted where they lie. If one is damaged, the JDK's AES-GCM clears a direct buffer from its very start, and in a
+     * pool that is other connections' memory. In an array it keeps to the record.
+     */
+    private static SslHandler onHeap(SslHandler handler) {
+        handler.setCumulator((allocator, held, read) -> {
+            try {
+                ByteBuf all = held.isReadable() ? held : allocator.heapBuffer(read.readableBytes());
+                if (all != held) {
+                    held.release();
+                }
+                return all.writeBytes(read);
+            } finally {
+                read.release();
+            }
+        });
+        return handler;
     }
 }

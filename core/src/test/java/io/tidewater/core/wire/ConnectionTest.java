@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -136,6 +137,20 @@ class ConnectionTest {
             }
         }
         assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void aCallWhoseFrameIsDamagedOnItsWayMayBeTriedAgain() throws IOException {
+        byte[] request = frame(ECHO.id(), ECHO.request(), new Text("some text"));
+        request[request.length - 1] ^= 1;
+        try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream().write(frame(0, Hello.METHOD.request(), Hello.ofClient("key")));
+            socket.getOutputStream().write(request);
+            ByteBuf answers = Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes());
+            answers.skipBytes(answers.readInt()).skipBytes(Integer.BYTES + Frames.MIN_BYTES);
+
+            assertThat(Frames.PROBLEM.decode(answers).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        }
     }
 
     private static <T> byte[] frame(int method, Codec<T> codec, T value) {
