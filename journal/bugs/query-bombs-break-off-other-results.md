@@ -10,10 +10,13 @@ Of the others' 1,199 queries, 4 were broken off in the middle of their rows and 
 **Fix.** A lost result is run again, and goes on if checksums show that it begins with the rows that were given (`GivenRows`). A statement that may have ended the process is a suspect
 (`Suspects`): it rests, and waits until no result is under way, and other results are held back while it runs.
 
+That first missed plain sorts and groupings, which begin without DuckDB and handed it their rows as a stream that could be read only once. They now open their read again.
+
 **What was dropped on paper.** A process for each result does not fit a small node, and two DuckDBs would each want all the memory. Holding back every result would end streaming.
+Skipping the given rows in any order needs a hash of each, and would give a group twice if its floating sum came out otherwise.
 
 **Cost, and what is left.** Every result from DuckDB is checksummed; that was not measured. An innocent heavy statement can be delayed by 5 s after a restart.
 A result whose rows come in another order the second time is still broken off by a query's first offence, by its second if it could not be blamed, and by queries that differ each time.
 
-**Tests.** `EngineProcessTest.aResultGoesOnBesideAQueryThatNeverFits` and `aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay` fail without the fix. `SuspectsTest` and `GivenRowsTest` cover the rules.
+**Tests.** `EngineProcessTest.aResultGoesOnBesideAQueryThatNeverFits` and `aQueryThatHasEndedTheProcessIsKeptAwayFromResultsUnderWay` fail without the fix, as does `StoppedCursorsTest.aSortGoesOnWhenTheSqlProcessIsLost`. `SuspectsTest` and `GivenRowsTest` cover the rules.
 `EngineProcessTest.expectedFailureOfAResultWhoseRowsComeOtherwiseTheSecondTime` shows what is left.

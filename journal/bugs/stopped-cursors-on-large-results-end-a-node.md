@@ -8,7 +8,7 @@
 
 **Fix.** A client's statement hands over its rows as a scan does: in lent heap or the spill folder, with rows of over 512 KiB taking turns. It takes the next batch from DuckDB only when the reader is nearly ready. Its own queue is gone.
 
-**Cost.** On such a node, the sixth to eleventh cursor that stops on rows of 5 MB gets `OVERLOADED` after 30 s, as do other reads of such rows meanwhile. Results go through the spill folder while stopped readers hold all the spare heap. Speed was not measured.
+**Cost.** On such a node, the sixth to eleventh client that stops within a row of 5 MB gets `OVERLOADED` after 30 s, as do other reads of such rows meanwhile. That also held for open cursors, until they were made to let go of a row that they have sent (`StoppedCursorsTest`). Results go through the spill folder while stopped readers hold all the spare heap. Speed was not measured.
 
 **Test.** `DeliveryTest.aStatementWhoseClientHasStoppedHoldsOneLargeRowAndCountsIt`. Both scenes were run again on real nodes, and none ended.
-`DeliveryTest.expectedFailureOfAReadBehindCursorsThatHaveStoppedOnLargeRows` shows the refusal, which is open. A row cannot be sliced, so its reader holds it whole; taking it back from a stopped reader was not tried.
+`DeliveryTest.expectedFailureOfAReadBehindClientsThatHaveStoppedWithinLargeRows` shows the refusal, which is open. A row cannot be sliced, so a client that stops within one holds it whole until it is dropped.

@@ -3,6 +3,7 @@ package io.tidewater.scan.engine;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.node.MemoryPlan;
 import io.tidewater.spi.node.NodeContext;
@@ -71,17 +72,25 @@ public final class DuckEngine implements Engine, AutoCloseable {
 
     @Override
     public BatchStream run(Statement statement, Deadline deadline) {
-        return start(statement, false, new Delivery(null, deadline), deadline).awaitBound();
+        return start(statement, false, new Delivery(null, deadline), 0, deadline)
+                .awaitBound();
     }
 
     @Override
     public BatchStream runForClient(Statement statement, Deadline deadline) {
-        return start(statement, false, newDelivery(deadline), deadline).awaitBound();
+        return start(statement, false, newDelivery(deadline), 0, deadline).awaitBound();
+    }
+
+    @Override
+    public BatchStream runForWrite(Statement statement, Deadline deadline) {
+        // Its rows are larger than the write's, since each value comes with a flag and nulls have their full width.
+        return start(statement, false, newDelivery(deadline), 3L * ColumnBatch.MAX_WRITE_BYTES, deadline)
+                .awaitBound();
     }
 
     @Override
     public Description describe(Statement statement, Deadline deadline) {
-        try (Execution execution = start(statement, true, new Delivery(null, deadline), deadline)) {
+        try (Execution execution = start(statement, true, new Delivery(null, deadline), 0, deadline)) {
             // It has no rows, so this waits for its end or its failure.
             execution.next();
             return new Description(execution.parameterTypes(), execution.columns());
@@ -121,8 +130,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
         return supervisor.process(deadline).pid();
     }
 
-    private Execution start(Statement statement, boolean describes, Delivery rows, Deadline deadline) {
-        Execution execution = new Execution(statement, describes, rows, deadline);
+    private Execution start(Statement statement, boolean describes, Delivery rows, long heldBytes, Deadline deadline) {
+        Execution execution = new Execution(statement, describes, rows, heldBytes, deadline);
         statements.increment();
         running.add(execution);
         tickSoon();

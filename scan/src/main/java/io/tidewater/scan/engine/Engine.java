@@ -44,6 +44,9 @@ public interface Engine {
     /** Like {@link #run}, for a reader that may stop for as long as it likes. The rows wait as {@link Delivery} says. */
     BatchStream runForClient(Statement statement, Deadline deadline);
 
+    /** Like {@link #runForClient}, but a result that could be one write comes only once it is whole, and its inputs hold no memory. */
+    BatchStream runForWrite(Statement statement, Deadline deadline);
+
     /** Binds a statement without running it. Its inputs are not read, and its parameters may be left out. */
     Description describe(Statement statement, Deadline deadline);
 

@@ -29,10 +29,13 @@ final class Execution implements BatchStream {
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
     private volatile @Nullable Attempt current;
     private final long fingerprint;
+    private final long heldBytes;
     private GivenRows given = new GivenRows();
     private Holdback held;
 
-    Execution(Statement statement, boolean describes, Delivery batches, Deadline deadline) {
+    /** @param heldBytes how much of the result is held back in any case */
+    Execution(Statement statement, boolean describes, Delivery batches, long heldBytes, Deadline deadline) {
+        this.heldBytes = heldBytes;
         this.bindings = new Bindings(statement.inputs());
         this.request = bindings.request(describes, statement.sql(), Parameters.toRow(statement.parameters()));
         this.deadline = deadline;
@@ -214,7 +217,8 @@ final class Execution implements BatchStream {
 
     /** Once rows have left, the next stay with the engine until the reader is ready for them. */
     private void passOn(Suspects.Seat seat) {
-        if (given.rowCount() > 0 && (held.hasPassedOn() || !seat.isBesideSuspect())) {
+        if (given.rowCount() > 0
+                && (held.hasPassedOn() || (held.addedBytes() > heldBytes && !seat.isBesideSuspect()))) {
             // Scans, views and indexes do their lost work again.
             if (batches.isForClient()) {
                 seat.shelter();

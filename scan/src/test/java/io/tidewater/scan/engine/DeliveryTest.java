@@ -88,9 +88,9 @@ class DeliveryTest {
         assertThat(room.largeRows().reservedBytes()).isZero();
     }
 
-    /** A known issue: the read should pass, however long the cursors stay open. */
+    /** A known issue: the read should pass, however slowly others take their rows. */
     @Test
-    void expectedFailureOfAReadBehindCursorsThatHaveStoppedOnLargeRows() {
+    void expectedFailureOfAReadBehindClientsThatHaveStoppedWithinLargeRows() {
         // The first row lies in the spare heap, and the second takes the turn.
         holding(page(1, 3 * MIB / 2), 60_000).take();
         holding(page(1, 3 * MIB / 2), 60_000).take();
@@ -164,6 +164,19 @@ class DeliveryTest {
                                 .sum())
                         .isEqualTo(500_000);
             }
+        }
+    }
+
+    /** The write's own memory grows as it reads them, and the tasks behind its inputs could wait for that. */
+    @Test
+    void theRowsOfAWriteComeOnlyOnceItsStatementHasEnded() {
+        Statement rows = Statement.of(
+                "SELECT CASE WHEN i < 2_000_000 THEN i ELSE error('the last row') END FROM range(2_000_001) r(i)");
+
+        try (BatchStream streamed = engine.runForClient(rows, Deadline.afterMillis(60_000));
+                BatchStream whole = engine.runForWrite(rows, Deadline.afterMillis(60_000))) {
+            assertThat(streamed.next()).isNotNull();
+            assertThatThrownBy(whole::next).hasMessageContaining("the last row");
         }
     }
 

@@ -4,10 +4,15 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.ResumedStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +27,21 @@ public final class DirectStream implements BatchStream {
     private final Steps steps;
     private final BatchStream input;
     private final List<ColumnType> inputTypes;
-    private final UnaryOperator<BatchStream> inEngine;
+    private final Function<Input, BatchStream> inEngine;
+    private final Supplier<BatchStream> open;
     private @Nullable BatchStream handedOver;
     private boolean ended;
 
-    /** @param inEngine runs the statement over a stream of the same rows */
+    /** @param inEngine runs the statement over the same rows */
     public DirectStream(
-            List<ResultColumn> columns, Steps steps, BatchStream input, UnaryOperator<BatchStream> inEngine) {
+            List<ResultColumn> columns,
+            Steps steps,
+            Supplier<BatchStream> open,
+            Function<Input, BatchStream> inEngine) {
         this.columns = columns;
         this.steps = steps;
-        this.input = input;
+        this.open = open;
+        this.input = open.get();
         this.inputTypes = input.columns().stream().map(ResultColumn::carrier).toList();
         this.inEngine = inEngine;
     }
@@ -64,7 +74,7 @@ public final class DirectStream implements BatchStream {
             if (result == null) {
                 boolean inputEnded = ended;
                 ended = true;
-                handedOver = inEngine.apply(new ResumedStream(batches, input, inputEnded));
+                handedOver = inEngine.apply(inputOf(new ResumedStream(batches, input, inputEnded)));
             } else if (result.count() > 0) {
                 return result.toBatch();
             }
@@ -81,6 +91,12 @@ public final class DirectStream implements BatchStream {
     @Override
     public void close() {
         input.close();
+    }
+
+    /** The engine gets all the rows or none, so it can have them again from their start when its process is lost. */
+    private Input inputOf(BatchStream rest) {
+        Queue<BatchStream> begun = new ArrayDeque<>(List.of(rest));
+        return new Input.Reopened(rest.columns(), () -> Objects.requireNonNullElseGet(begun.poll(), open));
     }
 
     /** One batch, or as many as may be held if the steps need them all. */

@@ -160,16 +160,15 @@ final class Selects {
             }
             Read read = plan.reads().getFirst();
             return new DirectStream(
-                    plan.columns(),
-                    steps,
-                    inputs.opener(read).get(),
-                    rows -> run(plan.sql(), Map.of(read.input(), new Input.Stream(rows))));
+                    plan.columns(), steps, inputs.opener(read), rows -> run(plan.sql(), Map.of(read.input(), rows)));
         }
 
-        /** Like {@link #start}, but {@code enclose} may put the coordinator's SQL inside more. */
+        /** Like {@link #start}, but for a write. {@code enclose} may put the coordinator's SQL inside more. */
         BatchStream startWithin(UnaryOperator<String> enclose) {
             prepare();
-            return run(enclose.apply(plan.sql()), inputs.of(plan, statement.hasJoins()));
+            Statement enclosed =
+                    new Statement(enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
+            return query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close);
         }
 
         private void prepare() {

@@ -100,7 +100,7 @@ final class Backend {
                 query.sql(),
                 deadline,
                 (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel)));
-        return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
+        return new Rows(result.head().columns(), () -> explaining(sql, result::next), result::letGo, cancel);
     }
 
     /** Returns the command tag. */

@@ -25,6 +25,7 @@ final class Rows {
 
     private final List<ResultColumn> columns;
     private final Supplier<@Nullable ColumnBatch> batches;
+    private final Runnable letGo;
     private final CompletableFuture<Void> cancel;
 
     private List<ResultColumn> shown;
@@ -34,10 +35,15 @@ final class Rows {
     private boolean ended;
 
     /** Completing {@code cancel} must stop the source of the batches. */
-    Rows(List<ResultColumn> columns, Supplier<@Nullable ColumnBatch> batches, CompletableFuture<Void> cancel) {
+    Rows(
+            List<ResultColumn> columns,
+            Supplier<@Nullable ColumnBatch> batches,
+            Runnable letGo,
+            CompletableFuture<Void> cancel) {
         this.columns = columns;
         this.shown = columns;
         this.batches = batches;
+        this.letGo = letGo;
         this.cancel = cancel;
     }
 
@@ -45,7 +51,7 @@ final class Rows {
     static Rows of(List<ResultColumn> columns, List<List<String>> values) {
         BatchBuilder builder = builderOf(columns);
         values.forEach(row -> builder.addRow(row.toArray()));
-        return new Rows(columns, new ArrayDeque<>(List.of(builder.build()))::poll, new CompletableFuture<>());
+        return new Rows(columns, new ArrayDeque<>(List.of(builder.build()))::poll, () -> {}, new CompletableFuture<>());
     }
 
     static List<ResultColumn> textColumns(String... names) {
@@ -94,6 +100,14 @@ final class Rows {
             }
         }
         return !ended;
+    }
+
+    /** The client may not come back for long. A large row has a batch to itself, and other reads wait for its room. */
+    void pause() {
+        if (row == rowCount - 1 && !ended) {
+            vectors = new ColumnVector[0];
+            letGo.run();
+        }
     }
 
     ColumnVector[] vectors() {

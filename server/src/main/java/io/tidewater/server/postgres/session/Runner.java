@@ -177,6 +177,7 @@ public final class Runner {
         for (; sent < Math.min(left, maxRows) && rows.advance(); sent++) {
             out.send('D', body -> encoder.write(rows.vectors(), rows.row(), body));
         }
+        rows.pause();
         portal.rowsSent += sent;
         if (sent == maxRows && sent < left) {
             out.send('s');
@@ -295,6 +296,7 @@ public final class Runner {
         while (skipped < count && rows.advance()) {
             skipped++;
         }
+        rows.pause();
         return skipped;
     }
 
