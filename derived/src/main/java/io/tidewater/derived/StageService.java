@@ -177,7 +177,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
             if (stage == null || stage.id().storageId() != binding.storageId()) {
                 long[] reached = stage == null
                         ? new long[table.partitionCount()]
-                        : stage.state().watermark();
+                        : stage.state().handOverWatermark();
                 Runnable announce = () -> {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Position;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,19 @@ class StageWatermarksTest {
         cluster.table.seal();
         createIndex();
         assertOnlyWholeBatchesUpTo(60_000);
+    }
+
+    @Test
+    void aViewThatFailsInANewLeadersFirstStepRestsAtItsStartRecord() {
+        ViewDefinition fragile = Readings.view(105, "SELECT sum(CAST(note AS INTEGER)) AS total FROM readings");
+        write(10);
+        cluster.table.move(0, "n2");
+        cluster.table.write(
+                0, new BatchBuilder(List.of(Readings.NOTE)).addRow("many").build());
+        cluster.table.define(Readings.table(2, 0, List.of(fragile), List.of()));
+
+        await("it fails", () -> cluster.progress(0, fragile.id()).reason().contains("partition 0"));
+        assertThat(cluster.watermarks(fragile.id())[0]).isEqualTo(Position.of(2, 0));
     }
 
     private void createIndex() {

@@ -1,6 +1,7 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.piece.Piece;
@@ -157,8 +158,20 @@ final class CatchUp implements Task.Step {
                 build(step.onlyPartitions(partition -> partition < middle));
                 build(step.onlyPartitions(partition -> partition >= middle));
             } else {
-                setAside(step.partition(0), step.after(0), e);
+                narrowOrSetAside(step, e);
             }
+        }
+    }
+
+    /** A leader has no watermark before its start record, so a row after that must not hold back those before it. */
+    private void narrowOrSetAside(PositionRanges failed, TidewaterException cause) throws IOException {
+        int partition = failed.partition(0);
+        long start = Position.of(Position.epoch(failed.through(0)), 0);
+        if (failed.after(0) < start && start < failed.through(0)) {
+            build(PositionRanges.of(partition, failed.after(0), start));
+            build(PositionRanges.of(partition, start, failed.through(0)));
+        } else {
+            setAside(partition, failed.after(0), cause);
         }
     }
 

@@ -85,7 +85,13 @@ public final class DerivationState {
     }
 
     /** See {@link WholeBatches}. */
-    public synchronized long[] watermark() {
+    synchronized long[] watermark() {
+        return whole.positions();
+    }
+
+    /** For the stage that rebuilds this one. This one may take further steps until it is closed, but reports none. */
+    public synchronized long[] handOverWatermark() {
+        whole.freeze();
         return whole.positions();
     }
 

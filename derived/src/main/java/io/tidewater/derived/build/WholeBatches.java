@@ -19,6 +19,7 @@ final class WholeBatches {
 
     private final long[] positions;
     private final List<Deque<Long>> endsAhead;
+    private boolean isFrozen;
 
     /** @param before the watermark of the stage that this one rebuilds, or zeros */
     WholeBatches(long[] before) {
@@ -45,8 +46,15 @@ final class WholeBatches {
         }
     }
 
+    void freeze() {
+        isFrozen = true;
+    }
+
     /** Returns whether the watermark has risen. */
     boolean advanceTo(long[] reached) {
+        if (isFrozen) {
+            return false;
+        }
         boolean hasRisen = false;
         for (int partition = 0; partition < positions.length; partition++) {
             long whole = Position.of(Position.epoch(reached[partition]), 0);
