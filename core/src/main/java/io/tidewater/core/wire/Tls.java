@@ -76,11 +76,12 @@ public final class Tls {
     private static SslHandler onHeap(SslHandler handler) {
         handler.setCumulator((allocator, held, read) -> {
             try {
-                ByteBuf all = held.isReadable() ? held : allocator.heapBuffer(read.readableBytes());
-                if (all != held) {
-                    held.release();
+                if (held.isReadable()) {
+                    return held.writeBytes(read);
                 }
-                return all.writeBytes(read);
+                ByteBuf copy = allocator.heapBuffer(read.readableBytes()).writeBytes(read);
+                held.release();
+                return copy;
             } finally {
                 read.release();
             }
