@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.lake.catalog.SavedVersion;
+import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
@@ -14,15 +15,21 @@ import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old copy lacks rows of partition 0, whose leader commits. The other node's partition is whole in it. */
 class OldCopyTest {
@@ -163,6 +170,58 @@ class OldCopyTest {
             store.put(POINTER, Pointer.to(new CommitId(2, 7), 1, 0, "").toBytes(), deadline());
             assertThatThrownBy(() -> table.writer.confirmStanding(deadline())).hasMessageContaining("old copy");
         }
+    }
+
+    /** The backup lacks no row, so only its incarnation tells it from the nodes' own table. */
+    @Test
+    void nodesThatComeUponARestoredBackupAddNothingToIt() {
+        cluster.kill(0);
+        cluster.kill(1);
+        TableImages images = new TableImages(cluster.store, new Settings(Map.of()));
+        images.install(images.borrow(Tables.ID), 2);
+        byte[] restored = cluster.store.bytes(POINTER);
+        for (int index = 0; index < 2; index++) {
+            cluster.launch(index);
+            cluster.node(index).leader().led.add(index);
+        }
+        cluster.publish();
+        cluster.write(1, 7);
+        cluster.sealNow();
+
+        await(
+                "it is refused or committed",
+                () -> refusesWrites(1) || !Arrays.equals(cluster.store.bytes(POINTER), restored));
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(restored);
+    }
+
+    /** A backup's files are restored before its pointer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPurgedTableThatTheStoreHasAgainIsNotDeleted(boolean withPointer) {
+        cluster.close();
+        cluster = new LakeCluster(
+                directory.resolve("purged"), 2, Tables.readings(2), "gc.grace", "0ms", "gc.sweep_interval", "50ms");
+        cluster.writeDurably(0, 5);
+        String file = cluster.currentFiles().getFirst().key();
+        byte[] live = cluster.store.bytes(POINTER);
+        AtomicInteger rounds = new AtomicInteger();
+        cluster.store.beforeListing = prefix -> rounds.addAndGet(prefix.equals(Keys.DROPPED) ? 1 : 0);
+        Runnable awaitRounds = () -> {
+            int before = rounds.get();
+            await("the janitor has been round", () -> rounds.get() > before + 4);
+        };
+
+        try (TableVersion _ = cluster.pinCurrent(0)) {
+            cluster.drop();
+            awaitRounds.run();
+            cluster.store.delete(List.of(Keys.dropped(Tables.ID), POINTER), deadline());
+            if (withPointer) {
+                cluster.store.put(POINTER, live, deadline());
+            }
+        }
+
+        awaitRounds.run();
+        assertThat(cluster.store.keys(file)).containsExactly(file);
     }
 
     private void assertRefusedUntilPutRight() {

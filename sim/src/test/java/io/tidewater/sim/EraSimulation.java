@@ -110,8 +110,9 @@ public final class EraSimulation {
     private void restore(Backup backup) {
         store = new SharedStore(scheduler, (_, _) -> {});
         backup.objects().forEach((key, bytes) -> store.put(key, bytes, soon()));
-        images().install(backup.image());
-        new RecordStore(store).plant(backup.record(), backup.takenAt());
+        ClusterRecord record = backup.record().restoredAt(Site.wallClock(scheduler), backup.takenAt());
+        images().install(backup.image(), record.incarnation());
+        new RecordStore(store).plant(record, backup.takenAt());
         rows = backup.rows();
         for (String key : backup.objects().keySet()) {
             Invariant.TOKENS_NAME_THEIR_ROWS.require(

@@ -95,9 +95,11 @@ public final class Backups implements AutoCloseable {
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
         requireAgreement(folder, index);
-        index.tables().forEach(images::install);
+        Instant takenAt = Instant.parse(index.takenAt());
+        ClusterRecord record = index.cluster().restoredAt(Instant.now(), takenAt);
+        index.tables().forEach(table -> images.install(table, record.incarnation()));
         store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
-        records.plant(index.cluster(), Instant.parse(index.takenAt()));
+        records.plant(record, takenAt);
         return summarize(index, index.checksums().size());
     }
 

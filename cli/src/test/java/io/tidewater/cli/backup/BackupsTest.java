@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.columns.parquet.Footer;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.Pointer;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
@@ -70,6 +74,23 @@ class BackupsTest {
             }
         }
         restore("second");
+    }
+
+    @Test
+    void restoredPointersShutOutTheNodesOfTheBackupsCluster() throws IOException {
+        ClusterRecord before = new BackupFolder(folder).index().orElseThrow().cluster();
+
+        restore("first");
+
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            Pointer pointer = new TableStore(client.store())
+                    .requireHead(before.tables().getFirst().id(), Deadline.afterMillis(60_000))
+                    .pointer();
+            assertThat(pointer.incarnation())
+                    .isGreaterThan(before.incarnation())
+                    .isEqualTo(
+                            new RecordStore(client.store()).find().orElseThrow().incarnation());
+        }
     }
 
     @Test

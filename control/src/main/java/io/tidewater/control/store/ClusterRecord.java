@@ -138,6 +138,19 @@ public record ClusterRecord(
                         .toList());
     }
 
+    /**
+     * This backup's record in an incarnation above those of all clusters from its history so far, by the rule of {@link #takenUpAt}.
+     * The restored pointers get it too, which shuts out any of their nodes that still run.
+     */
+    public ClusterRecord restoredAt(Instant now, Instant backedUpAt) {
+        long age = Math.clamp(now.getEpochSecond() - backedUpAt.getEpochSecond(), 0, MAX_EPOCH_BY_CLOCK);
+        return with(Math.max(clockAt(now), incarnation + age) + 1, version, epochCeiling, clusterId, voters, claim);
+    }
+
+    private static long clockAt(Instant now) {
+        return Math.clamp(now.getEpochSecond() - FIRST_SECOND, 0, MAX_EPOCH_BY_CLOCK);
+    }
+
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
     ClusterRecord planted(long newClusterId, Instant backedUpAt) {
         return new ClusterRecord(
@@ -169,7 +182,7 @@ public record ClusterRecord(
      */
     ClusterRecord takenUpAt(Instant now) {
         long sinceBackup = Math.max(0, now.getEpochSecond() - backedUpAtSecond);
-        long clock = Math.clamp(now.getEpochSecond() - FIRST_SECOND, 0, MAX_EPOCH_BY_CLOCK);
+        long clock = clockAt(now);
         int floor =
                 Math.max(epochCeiling, Math.clamp(Math.max(clock, epochCeiling + sinceBackup), 0, MAX_EPOCH_BY_CLOCK));
         // Field IDs index arrays, so they cannot follow the clock. The gap protects clients that do not name their
@@ -179,13 +192,14 @@ public record ClusterRecord(
         long age = Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK);
         return new ClusterRecord(
                 formatVersion,
-                Math.max(clock, incarnation + age),
+                Math.max(clock, incarnation),
                 Math.max(clock * VERSIONS_PER_SECOND, version + age * VERSIONS_PER_SECOND),
                 floor,
                 tables.stream()
                         .map(table -> table.skipping(
                                 Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK),
-                                fieldIds))
+                                fieldIds,
+                                clusterId))
                         .toList(),
                 droppedTables,
                 credentials,

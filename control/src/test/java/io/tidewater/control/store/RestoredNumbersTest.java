@@ -8,7 +8,10 @@ import io.tidewater.control.state.Ledger;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +58,10 @@ class RestoredNumbersTest {
     @Test
     void anOlderBackupStartsAboveTheVersionsOfARestoredClustersBackup() {
         ClusterRecord first = restoredAfter(0);
-        ClusterRecord second =
-                first.leap(first.incarnation() + 1).planted(2, TAKEN_AT).takenUpAt(TAKEN_AT.plusSeconds(60));
+        ClusterRecord second = first.leap(first.incarnation() + 1)
+                .restoredAt(TAKEN_AT.plusSeconds(60), TAKEN_AT)
+                .planted(2, TAKEN_AT)
+                .takenUpAt(TAKEN_AT.plusSeconds(60));
 
         ClusterRecord third = restoredAfter(80);
         assertThat(third.version())
@@ -65,8 +70,43 @@ class RestoredNumbersTest {
         assertThat(schemaOf(third).version()).isGreaterThan(schemaOf(second).version());
     }
 
+    @Test
+    void aRestoreIsAboveAnEarlierOnesClusterAndStaysSoIfTheVotersClocksAreBehind() {
+        ClusterRecord restored = BACKUP.restoredAt(TAKEN_AT.plusSeconds(20), TAKEN_AT);
+
+        assertThat(restored.incarnation()).isGreaterThan(restoredAfter(0).incarnation() + 1);
+        assertThat(restored.planted(2, TAKEN_AT).takenUpAt(Instant.EPOCH).incarnation())
+                .isEqualTo(restored.incarnation());
+    }
+
+    /** Nodes of the backup's cluster may still run on the same store, and save pieces of rows that the backup lacks. */
+    @Test
+    void viewsAndIndexesOfARestoreHaveIdsOfTheirOwn() {
+        TableDefinition table = new TableDefinition(
+                11,
+                "readings",
+                1,
+                1,
+                TABLE.schemas(),
+                TableDefinition.NO_FIELD,
+                TableDefinition.NO_FIELD,
+                0,
+                List.of(new ViewDefinition(100, "totals", "", 1)),
+                List.of(new IndexDefinition(200, "words", 3, Stemming.NONE)));
+
+        TableDefinition restored = BACKUP.withTables(List.of(table))
+                .planted(7, TAKEN_AT)
+                .takenUpAt(TAKEN_AT)
+                .tables()
+                .getFirst();
+
+        assertThat(restored.views().getFirst().id()).isPositive().isNotEqualTo(100);
+        assertThat(restored.indexes().getFirst().id()).isPositive().isNotEqualTo(200);
+    }
+
     private static ClusterRecord restoredAfter(int seconds) {
-        return BACKUP.planted(1 + seconds, TAKEN_AT).takenUpAt(TAKEN_AT.plusSeconds(seconds));
+        Instant now = TAKEN_AT.plusSeconds(seconds);
+        return BACKUP.restoredAt(now, TAKEN_AT).planted(1 + seconds, TAKEN_AT).takenUpAt(now);
     }
 
     private static Schema schemaOf(ClusterRecord record) {

@@ -76,6 +76,23 @@ public final class TableStore {
         }
     }
 
+    /** A pointer that is missing or damaged proves no drop. */
+    public boolean isBuried(long tableId, Deadline deadline) {
+        return readablePointer(tableId, deadline).filter(Pointer::dropped).isPresent();
+    }
+
+    /** A damaged one concerns only its table, whose committer names it. */
+    public Optional<Pointer> readablePointer(long tableId, Deadline deadline) {
+        try {
+            return head(tableId, deadline).map(Head::pointer);
+        } catch (TidewaterException e) {
+            if (!isMissingOrDamaged(e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
     private Pointer parse(long tableId, byte[] bytes) {
         try {
             return Pointer.fromBytes(bytes);

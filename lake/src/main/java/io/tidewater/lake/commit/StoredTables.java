@@ -131,7 +131,7 @@ public final class StoredTables implements DurableTables {
     @Override
     public void requireSeenVersions(Deadline deadline) {
         Threads.inParallel(SavedVersion.numbersIn(node.directory()).entrySet(), seen -> {
-            readablePointer(seen.getKey(), deadline)
+            store.readablePointer(seen.getKey(), deadline)
                     .filter(pointer -> !pointer.dropped() && pointer.commit().version() < seen.getValue())
                     .ifPresent(pointer -> {
                         throw new TidewaterException(
@@ -145,18 +145,6 @@ public final class StoredTables implements DurableTables {
                     });
             return seen;
         });
-    }
-
-    /** A damaged one concerns only its table, whose committer names it. */
-    private Optional<Pointer> readablePointer(long tableId, Deadline deadline) {
-        try {
-            return store.head(tableId, deadline).map(TableStore.Head::pointer);
-        } catch (TidewaterException e) {
-            if (!TableStore.isMissingOrDamaged(e)) {
-                throw e;
-            }
-            return Optional.empty();
-        }
     }
 
     @Override

@@ -108,19 +108,19 @@ public final class TableImages {
     /**
      * The version's objects must be in this store already, and no cluster may be using it. Iceberg names files by their whole
      * location, so the metadata is written again, and under new names, since a name stands for one content everywhere.
+     *
+     * @param incarnation above that of any node which may still run on this store, and not above the restored cluster's
      */
-    public void install(Image image) {
+    public void install(Image image, long incarnation) {
         long tableId = image.tableId();
-        Pointer old = image.pointer();
-        Root root = store.root(tableId, old.commit(), soon());
+        Root root = store.root(tableId, image.pointer().commit(), soon());
         CommitId commit =
                 new CommitId(root.version(), ThreadLocalRandom.current().nextLong());
         List<ManifestRef> manifests = IntStream.range(0, root.manifests().size())
                 .mapToObj(number -> relocate(root, number, commit.nonce()))
                 .toList();
         put(root.reissued(commit, manifests));
-        Pointer next = Pointer.to(
-                commit, old.incarnation(), old.term(), store.objects().locationOf(Keys.metadata(tableId, commit)));
+        Pointer next = Pointer.to(commit, incarnation, 0, store.objects().locationOf(Keys.metadata(tableId, commit)));
         // An unconditional PUT could land late, after a cluster has moved the pointer on.
         TableStore.Head head = store.head(tableId, soon()).orElse(null);
         while (head == null || !head.pointer().equals(next)) {

@@ -109,6 +109,10 @@ public final class TableWriter {
         KnownVersion known = catalog.newest(tableId);
         TableStore.Head head = lastHead == null ? readHead(deadline) : lastHead;
         lastHead = null;
+        if (head.pointer().incarnation() > incarnation) {
+            // Other nodes need not read the pointer, and the controller goes on without a record that is not its own.
+            announce(true);
+        }
         requireStanding(head.pointer());
         KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
         boolean lacksRecords = base != null && SeenRecords.countIn(base.root()) < leastRecords;

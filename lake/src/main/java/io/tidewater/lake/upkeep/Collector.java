@@ -40,14 +40,14 @@ final class Collector implements AutoCloseable {
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Threads.nowMillis());
         if (!garbage.deletable(horizon, lent()).isEmpty()) {
-            // A committer that is cut off from the controller may not know all the nodes that have to be asked.
-            duty.committer().confirmStanding();
             List<Garbage.Versions> inUse = new ArrayList<>(pins.ask(horizon.version(), current.version()));
             // In this order, since a node gives up its pin once it has stored the loan.
             loans = lender.loans(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
             inUse.addAll(lent());
             List<String> keys = garbage.deletable(horizon, inUse);
             keys.stream().gather(Gatherers.windowFixed(KEYS_PER_DELETE)).forEach(some -> {
+                // The store may have gone back, and a deposed committer may not have known all the nodes to ask.
+                duty.committer().confirmStanding();
                 duty.backgroundStore().delete(some, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
                 garbage.deleted(some);
                 deleted.add(some.size());

@@ -101,8 +101,13 @@ public final class Janitor implements AutoCloseable {
 
     /** Returns whether the table is finished with: a listing, a grace period after the last deletion, found nothing. */
     private boolean purge(long tableId, Dropped table) {
-        if (Threads.nowMillis() < table.notBeforeMillis
-                || !table.pins.ask(NodeCatalog.PinQuery.DROPPED, Long.MAX_VALUE).isEmpty()) {
+        if (Threads.nowMillis() < table.notBeforeMillis) {
+            return false;
+        }
+        if (!isBuried(tableId)) {
+            return true;
+        }
+        if (!table.pins.ask(NodeCatalog.PinQuery.DROPPED, Long.MAX_VALUE).isEmpty()) {
             return false;
         }
         AtomicBoolean found = new AtomicBoolean();
@@ -110,7 +115,9 @@ public final class Janitor implements AutoCloseable {
             List<String> objects = keys.stream().filter(Keys::isVersioned).toList();
             if (!objects.isEmpty()) {
                 found.set(true);
-                delete(objects);
+                if (isBuried(tableId)) {
+                    delete(objects);
+                }
             }
         });
         table.notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
@@ -119,6 +126,11 @@ public final class Janitor implements AutoCloseable {
             delete(List.of(Keys.dropped(tableId)));
         }
         return !found.get();
+    }
+
+    /** The store may have gone back to before the drop, or a backup that has the table may be on its way in. */
+    private boolean isBuried(long tableId) {
+        return store.isBuried(tableId, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
     }
 
     private void delete(List<String> keys) {
