@@ -39,6 +39,7 @@ public record ScanRequest(
      * @param streams whether the statement gives rows as it reads them, rather than at the end
      * @param top if given, the statement picks these of exactly the rows that meet the filters. A node may give more of them
      * @param yields whether it stands in for a stage that is behind, and so runs only in the nodes' spare time
+     * @param enoughRows if not 0, any this many of the statement's rows will do, and a task that has given them may end
      */
     public record Fragment(
             String inputName,
@@ -46,10 +47,11 @@ public record ScanRequest(
             @Nullable Rollup rollup,
             boolean streams,
             @Nullable Top top,
-            boolean yields) {
+            boolean yields,
+            int enoughRows) {
         public Fragment(
                 String inputName, Statement statement, @Nullable Rollup rollup, boolean streams, @Nullable Top top) {
-            this(inputName, statement, rollup, streams, top, false);
+            this(inputName, statement, rollup, streams, top, false, 0);
         }
 
         public Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +98,46 @@ class HeavyRequestsTest {
                 .isEqualTo(all.stream().map(Heavy::expected).toList());
         assertThat(count("forms")).isEqualTo(3);
         eventually(() -> cluster.metric(0, "memory_reserved_bytes") + cluster.metric(0, "client_buffer_bytes") == 0);
+    }
+
+    /** With their nulls the key's rows take 48 MB, and DuckDB is run on each 4 MiB of those that are picked. */
+    @Test
+    void aLookupEndsOnceItHasEnoughRowsForItsLimit() {
+        cluster.sql(
+                0,
+                IntStream.range(0, 200)
+                        .mapToObj("c%d BIGINT"::formatted)
+                        .collect(Collectors.joining(
+                                ", ", "CREATE TABLE keyed (", ") WITH (partitions = 1, key = 'c0')")));
+        cluster.setStoreFaults("{\"down\": true}");
+        String token;
+        try {
+            token = cluster.sql(0, "INSERT INTO keyed (c0, c1) SELECT 7, i FROM range(30000) r(i)")
+                    .get("token")
+                    .asText();
+            assertLimitsOfLookups();
+        } finally {
+            cluster.setStoreFaults("{}");
+        }
+        cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "durable", "timeout_ms", 120_000))
+                .ok();
+        assertLimitsOfLookups();
+    }
+
+    private static void assertLimitsOfLookups() {
+        String plan = cluster.sql(0, "EXPLAIN ANALYZE FROM keyed WHERE c0 = 7 LIMIT 1")
+                .toString();
+        assertThat(Pattern.compile("(\\d+) runs of DuckDB")
+                        .matcher(plan)
+                        .results()
+                        .map(runs -> runs.group(1)))
+                .containsExactlyInAnyOrder("0", "1");
+        assertThat(cluster.sql(0, "FROM keyed WHERE c0 = 7 AND c1 % 1000 = 0 LIMIT 9 OFFSET 11")
+                        .get("rows"))
+                .map(row -> row.get(1).asLong())
+                .hasSize(9)
+                .doesNotHaveDuplicates()
+                .allMatch(value -> value % 1000 == 0);
     }
 
     @Test

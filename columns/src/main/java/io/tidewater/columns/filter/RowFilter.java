@@ -63,6 +63,7 @@ public final class RowFilter {
 
     private int[] selected = new int[0];
     private int loadedFieldId;
+    private boolean hasEnough;
     private @Nullable Removal removal;
     private @Nullable Contest contest;
 
@@ -104,6 +105,11 @@ public final class RowFilter {
     /** Also leaves out the rows that retention has removed. */
     public void leaveOut(@Nullable Removal removed) {
         removal = removed;
+    }
+
+    /** Leaves out all further rows. It may be called while a batch is passed on. */
+    public void takeNoMore() {
+        hasEnough = true;
     }
 
     /** Whether it reads the positions of rows with these extents even if it is not told to test them. */
@@ -193,6 +199,9 @@ public final class RowFilter {
     /** Tiny batches are taken several at a time, and large ones in parts. {@code check} runs now and then, and throws to stop. */
     public void addAll(List<HotBatch> hot, Runnable check) {
         for (Steps.Step step : Steps.cut(hot, columnsRead(false), ROW_BYTES, STEP_BYTES)) {
+            if (hasEnough) {
+                return;
+            }
             check.run();
             addStep(step.batches(), step.rowCount());
         }
@@ -294,6 +303,9 @@ public final class RowFilter {
 
     /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
     public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
+        if (hasEnough) {
+            return;
+        }
         selectAll(rowCount);
         Columns<E> source = fitting(rows, only);
         int count = narrow(source, selected, rowCount);
@@ -359,7 +371,7 @@ public final class RowFilter {
         long[] textBytes = groups == null ? textBytesBefore(source, count) : new long[0];
         long rowBytes = groups != null ? groups.bytesPerGroup() : fixedRowBytes();
         int mostRows = Math.clamp(STEP_BYTES / rowBytes, 1, count);
-        for (int from = 0, to; from < count; from = to) {
+        for (int from = 0, to; from < count && !hasEnough; from = to) {
             to = Math.min(count, from + mostRows);
             while (textBytes.length > 0 && to > from + 1 && textBytes[to] - textBytes[from] > STEP_BYTES) {
                 to = (from + to) >>> 1;

@@ -57,7 +57,7 @@ public final class RawRows {
 
     private BatchStream compute(Work work, Cut cut, PositionRanges ranges, boolean yields, Deadline deadline) {
         scanCount.increment();
-        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement, null, false, null, yields);
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement, null, false, null, yields, 0);
         return scans.scan(new ScanRequest(cut, ranges, work.columns, work.filters, fragment), deadline);
     }
 

@@ -46,7 +46,8 @@ public record Job(
             String inputName,
             ColumnBatch parameters,
             Map<String, Input.Batches> broadcast,
-            boolean yields) {
+            boolean yields,
+            int enoughRows) {
         public static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -55,7 +56,8 @@ public record Job(
                     fragment.inputName(),
                     Parameters.toRow(fragment.statement().parameters()),
                     broadcast,
-                    fragment.yields());
+                    fragment.yields(),
+                    fragment.enoughRows());
         }
 
         public Statement over(Input rows) {

@@ -112,15 +112,18 @@ final class Exchange {
         });
     }
 
-    /** Sends a statement's whole result, and closes it. */
-    void addAll(BatchStream result) {
+    /** Sends a statement's whole result, and closes it. Returns how many rows it had. */
+    long addAll(BatchStream result) {
+        long rows = 0;
         try (result) {
             setRunning(result);
             columns = result.columns();
             for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
+                rows += batch.rowCount();
                 add(batch);
             }
         }
+        return rows;
     }
 
     void send(ScanProtocol.@Nullable End end) {

@@ -89,6 +89,7 @@ final class TaskRun {
     private List<ColumnBatch> picked = new ArrayList<>();
     private long pickedBytes;
     private int fragments;
+    private long fragmentRows;
     private long hotRows;
     private long hotBytes;
     private long indexMicros;
@@ -417,7 +418,11 @@ final class TaskRun {
 
     private void runFragment(Input rows) {
         fragments++;
-        exchange.addAll(tools.engine().run(Objects.requireNonNull(job.sql()).over(rows), exchange.deadline()));
+        Job.Sql sql = Objects.requireNonNull(job.sql());
+        fragmentRows += exchange.addAll(tools.engine().run(sql.over(rows), exchange.deadline()));
+        if (sql.enoughRows() > 0 && fragmentRows >= sql.enoughRows()) {
+            filter.takeNoMore();
+        }
     }
 
     private static long microsSince(long startNanos) {

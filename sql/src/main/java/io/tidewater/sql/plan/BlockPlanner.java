@@ -149,7 +149,8 @@ final class BlockPlanner {
                         ? Rollups.of(aggregation.partials(), name -> field(source, name))
                                 .orElse(null)
                         : null,
-                null);
+                null,
+                Query.Limit.NONE);
         return aggregation.finish(
                 add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
     }
@@ -188,7 +189,8 @@ final class BlockPlanner {
                 Results.columnsOf(aggregation.partials().columns()),
                 List.of(),
                 rollup,
-                null);
+                null,
+                Query.Limit.NONE);
         return aggregation.finish(search(table, indexed, fragment, null));
     }
 
@@ -345,7 +347,8 @@ final class BlockPlanner {
                 Results.columnsOf(sent),
                 List.of(),
                 null,
-                ranking);
+                ranking,
+                work == Read.Work.LIMIT ? block.limit() : Query.Limit.NONE);
         List<Column> fields = new ArrayList<>(sent);
         scanned(table, source).stream().filter(field -> !sent.contains(field)).forEach(fields::add);
         return new Read.Scan(input(table), source.definition(), fields, conditions(table, source), fragment);

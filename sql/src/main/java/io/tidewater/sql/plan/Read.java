@@ -72,6 +72,7 @@ public sealed interface Read {
      * @param broadcast small tables that it joins with
      * @param rollup the same as the SQL, if the scan's conditions all turn into exact filters
      * @param ranking likewise, for the first rows of some keys
+     * @param limit if it has a count, any of the SQL's rows will do that are enough for it
      */
     record Fragment(
             Work work,
@@ -79,7 +80,8 @@ public sealed interface Read {
             List<ResultColumn> columns,
             List<Scan> broadcast,
             @Nullable Rollup rollup,
-            @Nullable Ranking ranking) {
+            @Nullable Ranking ranking,
+            Query.Limit limit) {
         /** The name by which its SQL reads the scanned rows. */
         public static final String ROWS = "scanned";
 

@@ -14,6 +14,7 @@ import io.tidewater.sql.plan.Constants;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Query;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,9 @@ final class Requests {
                     new Statement(scan.fragment().sql(), arguments.values(), joined),
                     pruned.exact() ? scan.fragment().rollup() : null,
                     scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT,
-                    pruned.exact() ? topOf(scan, scan.fragment()) : null);
+                    pruned.exact() ? topOf(scan, scan.fragment()) : null,
+                    false,
+                    firstRows(scan.fragment().limit()));
         }
         return new ScanRequest(cut, only, scan.fields(), pruned.filters(), fragment);
     }
@@ -58,10 +61,7 @@ final class Requests {
 
     /** How many groups will do for a view's LIMIT, or 0 if all must be read. */
     int groupsWanted(Read.View planned, Pruning.Result pruned) {
-        Expr count = planned.limit().count();
-        return count == null || !pruned.exact()
-                ? 0
-                : firstRows(count, planned.limit().offset());
+        return pruned.exact() ? firstRows(planned.limit()) : 0;
     }
 
     /** Empty for a search for NULL, which matches nothing. */
@@ -109,6 +109,10 @@ final class Requests {
         return count == 0
                 ? null
                 : new Searches.Ranking(count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
+    }
+
+    private int firstRows(Query.Limit limit) {
+        return limit.count() == null ? 0 : firstRows(limit.count(), limit.offset());
     }
 
     /** What a LIMIT needs, or 0 if that is many or unknown. */
