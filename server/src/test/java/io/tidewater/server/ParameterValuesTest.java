@@ -167,6 +167,15 @@ class ParameterValuesTest {
     }
 
     @Test
+    void aTimeOfDayKeepsItsAmOrPm() {
+        assertThat(rows(
+                        "SELECT hour($1::TIME), hour($2::TIME), $2, ts::TIME > $2 FROM t LIMIT 1",
+                        "2026-03-01 02:00:00 PM",
+                        "12:30:00 AM"))
+                .isEqualTo("[[14, 0, 12:30:00 AM, true]]");
+    }
+
+    @Test
     void aTimeThatDuckDbComputesWithAsItBindsKeepsItsType() {
         String series =
                 "generate_series(coalesce($1, TIMESTAMP '2026-01-01'), TIMESTAMP '2026-03-02', INTERVAL 1 HOUR)";

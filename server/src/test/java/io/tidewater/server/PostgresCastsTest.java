@@ -21,6 +21,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -207,9 +208,102 @@ class PostgresCastsTest extends PostgresFixture {
                 .containsExactly("2027-07-05 14:00:00|2027-07-05 10:00:00+00|2027-07-05 02:00:00 PM");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ts::TIME = ?::TIME                  | 2027-07-05 02:00:00 PM
+            ts::TIME = ?                        | 02:00:00 PM
+            (ts, 1) = (?, 1)                    | 2027-07-05 2:00 pm
+            ts = ? AND tz = $1::TIMESTAMPTZ - INTERVAL 3 HOUR | 2027-07-05 02:00 PM BST
+            tz = ?                              | 2027-07-05 02:00:00 PST
+            tz = ?                              | 2027-07-05 07:00:00 UTC+3
+            year(?::TIMESTAMP) = -43            | 0044-03-15 12:00:00 BC
+            (tz, 1) = (?, 1)                    | 2027-07-05 12:00:00+02
+            (tz, 1) = (?, 1)                    | 2027-07-05 00:00:00-10
+            (ts, 1) = (?, 1)                    | 2027-07-05 14:00:00 CEST
+            (day, 1) = (?, 1)                   | 2027-07-05 +02
+            tz - ? = INTERVAL 1 HOUR            | 2027-07-05 11:00:00+02
+            ts - ? = INTERVAL 3 HOUR            | 2027-07-05 11:00:00 CEST
+            """)
+    void aParametersWordOrZoneMeansWhatItDoesInPostgresWhereverItStands(String condition, String value)
+            throws SQLException {
+        createMoments();
+        assertThat(withText("SELECT count(*) FROM moments WHERE " + condition, value))
+                .containsExactly("1");
+    }
+
+    @Test
+    void aStringThatIsCastKeepsItsPm() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement("SELECT ?::TIMESTAMP, $1")) {
+            select.setString(1, "2027-07-05 02:00:00 PM");
+            assertThat(rows(select.executeQuery())).containsExactly("2027-07-05 14:00:00|2027-07-05 02:00:00 PM");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts = '2027-07-05 02:00:00 PM' AND length('2027-07-05 02:00:00 PM') = 22",
+                "tz = '2027-07-05 11:00:00 BST' AND tz = TIMESTAMP WITH TIME ZONE '2027-07-05 11:00 AM BST'",
+                "ts = TIMESTAMP(3) '2027-07-05 02:00:00 PM' AND ts::TIME = '02:00:00 PM'::TIME",
+                "ts = ANY('{\"2027-07-05 02:00:00 PM\"}'::timestamp[])",
+                "(ts, 1) = ('2027-07-05 02:00 PM', 1) AND day = '2027-07-05 02:00:00 PM'"
+            })
+    void aLiteralsWordMeansWhatItDoesInPostgres(String condition) throws SQLException {
+        createMoments();
+        assertThat(run("SELECT count(*) FROM moments WHERE " + condition)).containsExactly("1");
+    }
+
+    @Test
+    void aLiteralsWordCountsInATimesColumnAndStaysInText() throws SQLException {
+        run("CREATE TABLE said (ts TIMESTAMP, note TEXT, b BLOB)");
+        String values = "'2027-07-05 02:00:00 PM', '2027-07-05 02:00:00 PM', '\\x01'";
+        run("INSERT INTO said VALUES (%s)".formatted(values));
+        run("INSERT INTO said SELECT " + values);
+        assertThat(run("SELECT ts, note, hex(b), count(*) FROM said GROUP BY ALL"))
+                .containsExactly("2027-07-05 14:00:00|2027-07-05 02:00:00 PM|01|2");
+        assertThat(stateOf(() -> run("SELECT x, x::TIME FROM (SELECT '02:00:00 PM' AS x)")))
+                .isEqualTo("42601");
+    }
+
+    /** A known issue: once it is text, it is cast as DuckDB casts any text. PostgreSQL gives 14:00. */
+    @Test
+    void expectedFailureOfPmInTextThatIsCastAgain() throws SQLException {
+        assertThat(run("SELECT '02:00:00 PM'::TEXT::TIME")).containsExactly("02:00:00");
+    }
+
+    private void createMoments() throws SQLException {
+        run("DROP TABLE IF EXISTS moments");
+        run("CREATE TABLE moments (ts TIMESTAMP, tz TIMESTAMPTZ, day DATE)");
+        run("INSERT INTO moments VALUES ('2027-07-05 14:00', '2027-07-05 10:00', '2027-07-05')");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT max(n) FROM (SELECT 10 AS n UNION ALL SELECT ?)                          | 9          | 10
+            SELECT sum(n) FROM (SELECT ? AS n UNION SELECT 10)                              | 010        | 10
+            WITH c AS (SELECT 10 AS n) SELECT count(*) FROM (FROM c EXCEPT SELECT ?)        | 010        | 0
+            SELECT max(n) FROM (SELECT 1, 2, 10 AS n UNION SELECT *, ? FROM (SELECT 1, 2))  | 9          | 10
+            SELECT 2.5 UNION SELECT ? ORDER BY 1 DESC LIMIT 1                               | 10.123456  | 10.123456
+            SELECT make_date(2027, 7, 5) UNION SELECT ?                                     | 2027-07-05 +02 | 2027-07-05
+            SELECT max(s) FROM (SELECT NULL AS s UNION SELECT ?)                            | 007        | 007
+            """)
+    void aParameterInASetOperationHasTheOtherSidesType(String sql, String value, String result) throws SQLException {
+        assertThat(withText(sql, value)).containsExactly(result);
+    }
+
+    @Test
+    void aStringInASetOperationStaysTextWhenItIsDescribed() throws SQLException {
+        try (Connection prepared = open(2, "prepareThreshold=-1");
+                PreparedStatement select = prepared.prepareStatement("SELECT 1 UNION SELECT ? ORDER BY 1")) {
+            select.setString(1, "total");
+            assertThat(rows(select.executeQuery())).containsExactly("1", "total");
+        }
+    }
+
     @Test
     void aNumberInParenthesesKeepsItsScaleAfterDistinct() throws SQLException {
         assertThat(run("SELECT DISTINCT (1.23456)::numeric")).containsExactly("1.23456");
+        assertThat(run("SELECT ALL (1.23456)::numeric")).containsExactly("1.23456");
     }
 
     @Test

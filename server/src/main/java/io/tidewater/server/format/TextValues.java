@@ -7,6 +7,7 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -17,14 +18,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Each type's values as text, the same in JSON and CSV and in both directions. */
@@ -37,15 +35,6 @@ public final class TextValues {
     /** DuckDB takes any word after a time for its zone. */
     private static final Pattern WITH_ZONE = Pattern.compile(
             "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(?:T|\\s++)\\d\\d?:[\\d:.]++ (?!(?i:UTC|Z)\\s*+$)[A-Za-z][\\w/+:-]*+\\s*+");
-
-    /** PostgreSQL's meanings of those that DuckDB lacks, or takes for other places, as it does BST for Bangladesh. */
-    private static final Map<String, String> ABBREVIATIONS = Stream.of(
-                    "BST+01 WEST+01 CEST+02 MEST+02 MESZ+02 MEZ+01 EEST+03 MSK+03 SAST+02 HKT+08 SGT+08 KST+09 AWST+08",
-                    "ACST+09:30 ACDT+10:30 AEST+10 AEDT+11 NZST+12 NZDT+13 NST-03:30 NDT-02:30 AST-04 ADT-03 EDT-04",
-                    "CDT-05 MDT-06 PDT-07 AKST-09 AKDT-08")
-            .flatMap(line -> Stream.of(line.split(" ", -1)))
-            .collect(Collectors.toUnmodifiableMap(
-                    entry -> entry.replaceFirst("[-+].*", ""), entry -> entry.replaceFirst("[A-Z]+", "")));
 
     private static final int MAX_NUMBER_LENGTH = 1_000;
     private static final int MAX_QUOTED_LENGTH = 60;
@@ -101,10 +90,14 @@ public final class TextValues {
         };
     }
 
-    /** A parameter's value, marked if it is the text of a time with an offset or a zone that SQL would drop. */
+    /** A parameter's value, marked if it is the text of a time with an offset or a word that SQL would drop. */
     public static @Nullable Object asParameter(@Nullable Object value) {
         if (!(value instanceof String text)) {
             return value;
+        }
+        String meant = TimeWords.ofLocalTime(text);
+        if (meant != null) {
+            return new WordedText(text, meant);
         }
         if (text.lastIndexOf(' ') > text.indexOf(':') && WITH_ZONE.matcher(text).matches()) {
             return withZone(text);
@@ -138,20 +131,7 @@ public final class TextValues {
     private static Object withZone(String text) {
         String stripped = text.stripTrailing();
         String time = stripped.substring(0, stripped.lastIndexOf(' '));
-        String word = stripped.substring(time.length() + 1).toUpperCase(Locale.ROOT);
-        String offset = ABBREVIATIONS.get(word);
-        if (word.equals("AM") || word.equals("PM")) {
-            int hour = Integer.parseInt(time.substring(0, time.indexOf(':')).replaceFirst("(?s).*\\D", ""));
-            int shift = word.equals("AM") ? (hour == 12 ? -12 : 0) : (hour < 12 ? 12 : 0);
-            // Only a time with an offset is parsed, so it is given one, which is then taken back.
-            return asParameter(time + "+01") instanceof TimeText(String _, String early) && early != null
-                    ? new TimeText(
-                            text,
-                            Instant.parse(early)
-                                    .plus(1L + shift, ChronoUnit.HOURS)
-                                    .toString())
-                    : text;
-        }
+        String offset = TimeWords.offsetOf(stripped.substring(time.length() + 1));
         return new TimeText(
                 text, offset != null && asParameter(time + offset) instanceof TimeText known ? known.inUtc() : null);
     }

@@ -140,8 +140,8 @@ final class Conversation {
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.error("A prepared statement cannot hold several statements");
         }
-        session.statements()
-                .put(name, new Prepared(statements.getFirst(), oids), memory.another(), message.sizeBytes());
+        Prepared prepared = new Prepared(statements.getFirst(), oids).withUnitedTypes(runner::parameterOids);
+        session.statements().put(name, prepared, memory.another(), message.sizeBytes());
         out.send('1');
     }
 

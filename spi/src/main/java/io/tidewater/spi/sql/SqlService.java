@@ -47,8 +47,8 @@ public interface SqlService {
     Description describe(String sql, Access access);
 
     /**
-     * The indexes of the texts that the statement would take as BLOBs, if they stood there as literals. Its parameters are the values
-     * and then the texts. There are none if it does not parse.
+     * The indexes of the texts that the statement would take as BLOBs or as times, if they stood there as literals. Each begins with
+     * {@code \x}, or is a time with a word. Its parameters are the values and then the texts. There are none if it does not parse.
      */
-    Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts, Access access);
+    Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access);
 }

@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Cast;
 import io.tidewater.sql.tree.Expr.Literal;
@@ -39,7 +40,8 @@ public final class Arguments {
                     switch (value) {
                         case Long whole when whole == whole.intValue() -> (Object) whole.intValue();
                         case TimeText time -> time.given();
-                        case TextParameters.BytesText bytes -> bytes.given();
+                        case WordedText time -> time.given();
+                        case TextParameters.BareText bare -> bare.given();
                         case null, default -> value;
                     });
             // Making its literal refuses a value that has none.

@@ -44,6 +44,7 @@ final class BoundPlan {
     /** By DuckDB's number for them, the columns of CTEs and of other operators. */
     private final Map<Long, List<Flow>> tables = new HashMap<>();
 
+    private final Set<Integer> besideLocalTimes = new HashSet<>();
     private final Set<Integer> blanks;
 
     /**
@@ -81,6 +82,11 @@ final class BoundPlan {
     /** The marked constants that this empty string is compared with. */
     Set<Integer> comparedWith(int blank) {
         return comparedWith.getOrDefault(blank, Set.of());
+    }
+
+    /** Whether DuckDB has made an instant of a TIMESTAMP that is an operand beside the constant. */
+    boolean isBesideLocalTime(int use) {
+        return besideLocalTimes.contains(use);
     }
 
     /** The operator's columns. */
@@ -228,10 +234,7 @@ final class BoundPlan {
                         node.at("/binding/column_index").asInt());
             case "OPERATOR_CAST" -> {
                 JsonNode value = node.path("children").path(0);
-                long offset = node.path("query_location").asLong();
-                boolean isAsked = text.isCastAt(offset)
-                        && offset != value.path("query_location").asLong();
-                yield convert(expression(value, input), typeOf(value), typeOf(node), isAsked);
+                yield convert(expression(value, input), typeOf(value), typeOf(node), isAsked(node));
             }
             case "CASE_EXPR" -> {
                 List<Flow> results = new ArrayList<>(List.of(expression(node.path("else_expr"), input)));
@@ -256,6 +259,9 @@ final class BoundPlan {
                 .filter(entry -> !List.of("child", "children", "function_data").contains(entry.getKey()))
                 .forEach(entry -> visit(entry.getValue(), input));
         String type = node.path("type").asText();
+        if (operands.stream().anyMatch(this::isMadeInstant)) {
+            besideLocalTimes.addAll(Flow.anyOf(flows).flat().origins());
+        }
         String name = node.has("qname") ? nameOf(node) : type;
         if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
             compare(typeOf(operands.getFirst()), flows);
@@ -294,6 +300,19 @@ final class BoundPlan {
         }
         read(operands, flows);
         return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
+    }
+
+    private boolean isMadeInstant(JsonNode operand) {
+        return operand.path("type").asText().equals("OPERATOR_CAST")
+                && nameOfType(typeOf(operand)).equals("TIMESTAMPTZ")
+                && nameOfType(typeOf(operand.path("children").path(0))).equals("TIMESTAMP")
+                && !isAsked(operand);
+    }
+
+    private boolean isAsked(JsonNode cast) {
+        long offset = cast.path("query_location").asLong();
+        return text.isCastAt(offset)
+                && offset != cast.at("/children/0/query_location").asLong();
     }
 
     private void read(List<JsonNode> operands, List<Flow> flows) {

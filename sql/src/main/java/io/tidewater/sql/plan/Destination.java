@@ -27,6 +27,11 @@ record Destination(How how, String type, boolean isOrdered) {
         return type.startsWith("TIMESTAMP");
     }
 
+    /** Whether it has a time of day, with a date or without. */
+    boolean hasClock() {
+        return type.startsWith("TIME");
+    }
+
     boolean isWholeNumber() {
         return type.matches("U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER");
     }

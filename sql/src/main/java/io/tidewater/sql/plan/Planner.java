@@ -124,8 +124,8 @@ public final class Planner {
         return found.isEmpty() ? statement : statement.with(uses.apply(found));
     }
 
-    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs. */
-    public Set<Integer> findBlobs(
+    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs or times. */
+    public Set<Integer> findMisread(
             ParsedSelect statement,
             Map<String, Source> sources,
             List<@Nullable Object> values,
@@ -133,13 +133,13 @@ public final class Planner {
             List<String> targets,
             Deadline deadline) {
         List<@Nullable Object> given = new ArrayList<>(values);
-        texts.forEach(text -> given.add(new TextParameters.BytesText(text)));
+        texts.forEach(text -> given.add(new TextParameters.BareText(text)));
         TextUses uses = new TextUses(
                 statement.query(),
                 given,
                 new Arguments(given, given.size(), Instant.EPOCH),
                 kindsIn(statement, sources));
-        return uses.typedParameters(uses.settle(new Binding(sources, deadline), targets))
+        return uses.changedParameters(uses.settle(new Binding(sources, deadline), targets))
                 .map(index -> index - values.size())
                 .filter(index -> index >= 0)
                 .boxed()
@@ -155,7 +155,8 @@ public final class Planner {
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
-        Engine.Description found = binder.describe(declare(statement.query(), new HashMap<>(sources), binder));
+        Engine.Description found =
+                binder.describe(UnitedTypes.apply(declare(statement.query(), new HashMap<>(sources), binder), binder));
         List<ResultColumn> parameters = found.parameters();
         return new Engine.Description(
                 parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())), found.columns());

@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
@@ -28,17 +29,29 @@ public final class TextParameters {
         TIME_WITH_OFFSET,
         /** Beside a date, this is how drivers spell that date. */
         MIDNIGHT_WITH_OFFSET,
+        /** A time with a word such as PM. */
+        WORDED,
+        /** The same in a literal, which only its spelling can be changed for. */
+        BARE_WORDED,
+        /** A time whose zone DuckDB reads rightly, and which counts only beside an instant. */
+        ZONED,
         BYTES
     }
 
-    /** A text that means other bytes than DuckDB would make of it. */
-    record BytesText(String given) {}
+    /** A literal that means other bytes, or another time, than DuckDB would make of it. */
+    record BareText(String given) {}
 
     /** What stands in the place of a use. */
     enum Reading {
         AS_GIVEN,
         /** The same time, spelled so that it needs no offset. */
         IN_UTC,
+        /** The same time, spelled without its word. */
+        UNWORDED,
+        /** That spelling as the type which it meets. */
+        AS_TIME,
+        AS_TIMESTAMP,
+        AS_TIMESTAMPTZ,
         /** A value of the type that keeps all of it. */
         TYPED,
         /** The same, as a TIMESTAMP, where the type that the text would have become is not known. */
@@ -49,8 +62,10 @@ public final class TextParameters {
         LEAST_NUMBER,
         LEAST_TIME;
 
+        private static final Set<Reading> VALUES = Set.of(AS_TIME, AS_TIMESTAMP, AS_TIMESTAMPTZ, TYPED, TYPED_IN_UTC);
+
         static boolean isValue(@Nullable Reading reading) {
-            return reading == TYPED || reading == TYPED_IN_UTC;
+            return reading != null && VALUES.contains(reading);
         }
     }
 
@@ -61,6 +76,8 @@ public final class TextParameters {
             "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(T|\\s++)(?=\\d\\d?:)[0:.]*+[1-9][\\d:.]*+ ?([-+][\\d:]++|[A-Za-z]\\S*+)?\\s*+");
 
     private static final Pattern DAY = Pattern.compile("\\s*+\\d{4,6}[-/]\\d\\d?[-/]\\d\\d?([T\\s][0:.+\\sZ]*+)?");
+
+    private static final Pattern WITH_ZONE = Pattern.compile(":[\\d.]++[-+ ]");
 
     private static final Pattern TEXT_FUNCTION = Pattern.compile(
             "split_part|left|right|substr(ing)?|replace|translate|regexp_replace|concat(_ws)?|\\|\\||lower|upper|[lr]?trim|[lr]pad");
@@ -97,7 +114,8 @@ public final class TextParameters {
     /** Null for a value that DuckDB cannot misread. */
     static @Nullable Kind kindOf(@Nullable Object value, boolean hasDates) {
         return switch (value) {
-            case BytesText _ -> Kind.BYTES;
+            case BareText(String text) -> text.startsWith("\\x") ? Kind.BYTES : Kind.BARE_WORDED;
+            case WordedText(String given, String meant) -> given.equals(meant) ? Kind.ZONED : Kind.WORDED;
             case TimeText time ->
                 PAST_MIDNIGHT.matcher(time.given()).matches() ? Kind.TIME_WITH_OFFSET : Kind.MIDNIGHT_WITH_OFFSET;
             case String text
@@ -119,6 +137,9 @@ public final class TextParameters {
             return Optional.of(
                     destinations.stream().anyMatch(to -> to.type().equals("BLOB")) ? Reading.TYPED : Reading.AS_GIVEN);
         }
+        if (kind == Kind.WORDED || kind == Kind.BARE_WORDED || kind == Kind.ZONED) {
+            return readWorded(kind, destinations);
+        }
         Reading wanted = Reading.AS_GIVEN;
         boolean loses = false;
         boolean isRead = false;
@@ -137,9 +158,35 @@ public final class TextParameters {
         return Optional.of(wanted);
     }
 
+    private static Optional<Reading> readWorded(Kind kind, Set<Destination> destinations) {
+        Reading wanted = destinations.stream()
+                .map(to -> readingOfWorded(kind, to))
+                .filter(reading -> kind != Kind.ZONED || reading != Reading.UNWORDED)
+                .reduce(Reading.AS_GIVEN, (one, other) -> one.compareTo(other) > 0 ? one : other);
+        boolean isText = destinations.stream().anyMatch(to -> to.type().equals("TEXT"));
+        return isText && wanted != Reading.AS_GIVEN ? Optional.empty() : Optional.of(wanted);
+    }
+
+    private static Reading readingOfWorded(Kind kind, Destination to) {
+        if (to.type().equals("DATE")) {
+            return kind != Kind.BARE_WORDED && to.how() != How.CAST ? Reading.AS_TIMESTAMP : Reading.UNWORDED;
+        }
+        if (!to.hasClock() || !(to.how() == How.MET || to.isOrdered())) {
+            return to.hasClock() ? Reading.UNWORDED : Reading.AS_GIVEN;
+        }
+        if (to.type().equals("TIMESTAMPTZ")) {
+            return Reading.AS_TIMESTAMPTZ;
+        }
+        return to.isTimestamp() ? Reading.AS_TIMESTAMP : Reading.AS_TIME;
+    }
+
     /** What is computed from a text can have all that the text had, and any number of places. */
     static boolean mayLoseWhenComputed(Kind kind, Set<Destination> destinations) {
+        if (kind == Kind.WORDED || kind == Kind.BARE_WORDED) {
+            return destinations.stream().anyMatch(Destination::hasClock);
+        }
         return kind != Kind.BYTES
+                && kind != Kind.ZONED
                 && destinations.stream()
                         .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
                                 && (to.how() == How.MET
@@ -155,6 +202,9 @@ public final class TextParameters {
 
     /** DuckDB does not read such a word as it is meant. */
     static boolean hasOwnWord(Object value) {
+        if (value instanceof WordedText || value instanceof BareText) {
+            return true;
+        }
         return value instanceof TimeText(String given, String inUtc)
                 && inUtc != null
                 && Character.isLetter(given.strip().charAt(given.strip().length() - 1));
@@ -164,14 +214,18 @@ public final class TextParameters {
     static String widestType(Kind kind) {
         return switch (kind) {
             case FRACTION -> "DECIMAL(38,18)";
-            case TIME, DAY -> "TIMESTAMP";
+            case TIME, DAY, WORDED, BARE_WORDED -> "TIMESTAMP";
             case BYTES -> "BLOB";
-            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET -> "TIMESTAMPTZ";
+            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED -> "TIMESTAMPTZ";
         };
     }
 
     static String partAtRisk(Kind kind) {
-        return kind == Kind.FRACTION ? "fraction" : kind == Kind.TIME || kind == Kind.DAY ? "time of day" : "offset";
+        return switch (kind) {
+            case FRACTION -> "fraction";
+            case TIME, DAY, WORDED, BARE_WORDED -> "time of day";
+            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED, BYTES -> "offset";
+        };
     }
 
     static String typeToAskFor(Kind kind) {
@@ -227,10 +281,22 @@ public final class TextParameters {
         return text == null ? Expr.Cast.of(typed(time, Kind.TIME_WITH_OFFSET), "TIMESTAMP") : Expr.Literal.of(text);
     }
 
+    static String typeOf(WordedText time) {
+        return WITH_ZONE.matcher(time.meant()).find() ? "TIMESTAMPTZ" : "TIMESTAMP";
+    }
+
+    /** The caller that asks about a literal spells it anew itself. */
+    static Expr unworded(Object time) {
+        return Expr.Literal.of(time instanceof WordedText worded ? worded.meant() : ((BareText) time).given());
+    }
+
     /** The text as a value of the type that keeps all of it. */
     static Expr typed(Object value, Kind kind) {
-        if (value instanceof BytesText(String given)) {
-            return Expr.Cast.of(Expr.Literal.of(given), "BLOB");
+        if (value instanceof BareText(String given)) {
+            return Expr.Cast.of(Expr.Literal.of(given), widestType(kind));
+        }
+        if (value instanceof WordedText worded) {
+            return Expr.Cast.of(unworded(value), typeOf(worded));
         }
         if (value instanceof TimeText(String given, String inUtc)) {
             return Expr.Cast.of(Expr.Literal.of(inUtc == null ? given : inUtc), "TIMESTAMPTZ");

@@ -5,6 +5,7 @@ import static io.tidewater.sql.plan.Variants.useOf;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Destination.How;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
@@ -136,6 +137,10 @@ final class TextUses {
                 binding.requireBinds(fill(numbered, this::literal));
                 return ambiguous(open.getFirst());
             });
+            readings.replaceAll((use, reading) ->
+                    reading == Reading.TYPED && valueOf(use) instanceof WordedText && plan.isBesideLocalTime(use)
+                            ? Reading.AS_TIMESTAMP
+                            : reading);
             uses().filter(use -> variants.standInFor(use) != use && readings.containsKey(variants.standInFor(use)))
                     .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
             for (int blank : blanks) {
@@ -150,9 +155,9 @@ final class TextUses {
         return Map.copyOf(readings);
     }
 
-    /** The indexes of the parameters that have a use as a value. */
-    IntStream typedParameters(Map<Integer, Reading> readings) {
-        return uses().filter(use -> Reading.isValue(readings.get(use))).map(use -> useOf(written.get(use)));
+    /** The indexes of the parameters that have a use which is not read as it was given. */
+    IntStream changedParameters(Map<Integer, Reading> readings) {
+        return uses().filter(readings::containsKey).map(use -> useOf(written.get(use)));
     }
 
     /** The statement with a constant for each use that has a reading. */
@@ -359,6 +364,10 @@ final class TextUses {
             return SqlErrors.invalid(
                     "A string that begins with \\x could be bytes or text here; cast it to bytea or to text");
         }
+        if (kind == Kind.BARE_WORDED) {
+            return SqlErrors.invalid(
+                    "A string with a word such as PM or BST could be a time or text here; cast it to a time's type or to text");
+        }
         return SqlErrors.invalid(
                 "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
@@ -388,6 +397,9 @@ final class TextUses {
         if (kind == Kind.FRACTION) {
             return "text of " + digitsOf(TextParameters.numberOf(valueOf(use)));
         }
+        if (kind == Kind.WORDED) {
+            return "WORDED " + TextParameters.typeOf((WordedText) valueOf(use));
+        }
         if (kind != null || !(written.get(use) instanceof Expr.Parameter parameter)) {
             return kind + (kind != null && TextParameters.hasOwnWord(valueOf(use)) ? " and a word" : "");
         }
@@ -414,9 +426,13 @@ final class TextUses {
         return switch (reading) {
             case AS_GIVEN, COMPUTED_TYPED -> literal(use);
             case IN_UTC -> TextParameters.inUtc(valueOf(use));
+            case UNWORDED -> TextParameters.unworded(valueOf(use));
+            case AS_TIME -> Expr.Cast.of(constant(use, Reading.UNWORDED), "TIME");
+            case AS_TIMESTAMP -> Expr.Cast.of(constant(use, Reading.UNWORDED), "TIMESTAMP");
+            case AS_TIMESTAMPTZ -> Expr.Cast.of(constant(use, Reading.UNWORDED), "TIMESTAMPTZ");
             case TYPED -> TextParameters.typed(valueOf(use), Objects.requireNonNull(kindOf(use)));
             case TYPED_IN_UTC ->
-                valueOf(use) instanceof TimeText
+                valueOf(use) instanceof TimeText || valueOf(use) instanceof WordedText
                         ? Expr.Cast.of(constant(use, Reading.TYPED), "TIMESTAMP")
                         : constant(use, Reading.TYPED);
             case LEAST_NUMBER -> Expr.Cast.of(Expr.Literal.of("-infinity"), "DOUBLE");
@@ -436,9 +452,9 @@ final class TextUses {
                 : node);
     }
 
-    /** Bytes were written as literals, so they are the same wherever their texts are. */
+    /** What was written as a literal is the same wherever its text is. */
     private Expr identityOf(int use) {
-        return kindOf(use) == Kind.BYTES ? literal(use) : written.get(use);
+        return kindOf(use) == Kind.BYTES || kindOf(use) == Kind.BARE_WORDED ? literal(use) : written.get(use);
     }
 
     private Expr withIdentities(Expr expr) {

@@ -235,11 +235,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts, Access access) {
+    public Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access) {
         Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
         try {
             return sourceOf(sql, access, deadline)
-                    .map(source -> selects.findBlobs(source, values, texts, access, deadline))
+                    .map(source -> selects.findMisread(source, values, texts, access, deadline))
                     .orElse(Set.of());
         } catch (RuntimeException | StackOverflowError e) {
             throw toError(e, sql);

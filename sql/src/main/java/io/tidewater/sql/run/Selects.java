@@ -291,7 +291,7 @@ final class Selects {
     }
 
     /** Under the tables' current schemas. */
-    Set<Integer> findBlobs(
+    Set<Integer> findMisread(
             Typed source, List<@Nullable Object> values, List<String> texts, Access access, Deadline deadline) {
         ParsedSelect statement = expandViews(source.statement(), access, deadline);
         Map<String, Source> sources = sources(
@@ -299,7 +299,7 @@ final class Selects {
                 lookUp(statement, access, deadline),
                 table -> table.schema().version(),
                 deadline);
-        return planner.findBlobs(statement, sources, values, texts, source.types(), deadline);
+        return planner.findMisread(statement, sources, values, texts, source.types(), deadline);
     }
 
     /** The caller's own rights count for all that a view reads. */

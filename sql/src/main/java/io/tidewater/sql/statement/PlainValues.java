@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Constants;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -97,6 +98,9 @@ public final class PlainValues {
 
     private static boolean add(ColumnBuilder column, @Nullable Object value) {
         ColumnType type = column.column().type();
+        if (value instanceof WordedText(String given, String meant)) {
+            return add(column, type.equals(ColumnType.TEXT) ? given : meant);
+        }
         if (value instanceof TimeText(String given, String inUtc)) {
             boolean isTime = type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
             return isTime ? inUtc != null && add(column, inUtc) : add(column, given);

@@ -85,10 +85,10 @@ final class Backend {
         return found;
     }
 
-    Set<Integer> findBlobs(String sql, List<@Nullable Object> values, List<String> texts) {
+    Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts) {
         Access access = session.access();
         return Errors.whileReading(
-                () -> services.workers().await(() -> services.sql().findBlobs(sql, values, texts, access)));
+                () -> services.workers().await(() -> services.sql().findMisread(sql, values, texts, access)));
     }
 
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {

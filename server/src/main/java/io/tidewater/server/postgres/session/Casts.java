@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
@@ -27,6 +28,12 @@ final class Casts {
     private static final List<String> BEFORE_OPERAND = List.of(
             "select",
             "distinct",
+            "all",
+            "on",
+            "from",
+            "qualify",
+            "limit",
+            "offset",
             "case",
             "where",
             "and",
@@ -38,6 +45,9 @@ final class Casts {
             "else",
             "having",
             "by");
+
+    private static final List<String> TIME_TYPES =
+            List.of("date", "time", "timetz", "timestamp", "timestamptz", "datetime", "zone");
 
     private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");
@@ -117,6 +127,18 @@ final class Casts {
             return Optional.empty();
         }
         return cast.isArray() ? Optional.of(list(Parameters.elementsOf(text), cast)) : value(text, cast);
+    }
+
+    /** The string at this index without its word, if a time's type stands before it, as in {@code TIME '02:00 PM'}. */
+    static Optional<String> typedTime(List<Lexeme> lexemes, int at) {
+        int name = is(lexemes, at - 1, ")") && is(lexemes, at - 3, "(") ? at - 4 : at - 1;
+        return TIME_TYPES.stream().anyMatch(type -> is(lexemes, name, type))
+                ? unworded(lexemes.get(at).value())
+                : Optional.empty();
+    }
+
+    private static Optional<String> unworded(String time) {
+        return Optional.ofNullable(TimeWords.asInPostgres(time)).map(Lexer::quote);
     }
 
     static boolean isHex(Lexeme lexeme) {

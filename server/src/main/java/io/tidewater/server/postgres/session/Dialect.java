@@ -39,8 +39,12 @@ final class Dialect implements CatalogRewriter.Context {
     String query(Unrolled statement) {
         String sql = statement.sql();
         consulted = false;
-        String respelled = MAY_CHANGE.matcher(sql).find() ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
-        return withBytes(CatalogRewriter.rewrite(respelled, this), statement);
+        String respelled = mayChange(sql) ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
+        return withBareStrings(CatalogRewriter.rewrite(respelled, this), statement);
+    }
+
+    private static boolean mayChange(String sql) {
+        return MAY_CHANGE.matcher(sql).find() || BareStrings.mayBeIn(sql);
     }
 
     /** Whether the last {@link #query} depended on its text and declared types alone. */
@@ -51,11 +55,11 @@ final class Dialect implements CatalogRewriter.Context {
     /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
     String change(Unrolled statement) {
         String sql = statement.sql();
-        if (!MAY_CHANGE.matcher(sql).find()) {
+        if (!mayChange(sql)) {
             return sql;
         }
         List<Lexeme> lexemes = Lexer.all(sql);
-        return withBytes(respell(statement, lexemes, storedAsTheyAre(lexemes, statement)), statement);
+        return withBareStrings(respell(statement, lexemes, storedAsTheyAre(lexemes, statement)), statement);
     }
 
     @Override
@@ -109,6 +113,7 @@ final class Dialect implements CatalogRewriter.Context {
     private String respell(Unrolled statement, List<Lexeme> lexemes, BitSet uncast) {
         String sql = statement.sql();
         StringBuilder result = new StringBuilder();
+        BitSet united = UnitedParameters.placesIn(lexemes);
         int copied = 0;
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
@@ -125,9 +130,16 @@ final class Dialect implements CatalogRewriter.Context {
                 copied = lexemes.get(index).end();
                 continue;
             }
+            int at = index;
             Optional<String> replacement = switch (lexeme.kind()) {
-                case PARAMETER -> typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids());
-                case STRING -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end()));
+                case PARAMETER ->
+                    typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids())
+                            .or(() -> united.get(at)
+                                    ? asDeclaredText(lexeme, statement.declaredOids())
+                                    : Optional.empty());
+                case STRING ->
+                    Casts.typedTime(lexemes, index)
+                            .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
                 default -> isFloat(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
             };
             if (replacement.isPresent()) {
@@ -163,11 +175,11 @@ final class Dialect implements CatalogRewriter.Context {
                 : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(operand.value(), MAX_PRECISION, scale));
     }
 
-    private String withBytes(String sql, Unrolled statement) {
-        if (!sql.contains("\\x")) {
+    private String withBareStrings(String sql, Unrolled statement) {
+        if (!BareStrings.mayBeIn(sql)) {
             return sql;
         }
-        BareBytes strings = new BareBytes(sql);
+        BareStrings strings = new BareStrings(sql);
         consulted |= !strings.isEmpty();
         return strings.isEmpty() ? sql : strings.respell(statement.values(), session.backend());
     }
@@ -226,6 +238,15 @@ final class Dialect implements CatalogRewriter.Context {
 
     private static boolean is(List<Lexeme> lexemes, int index, String... texts) {
         return index >= 0 && index < lexemes.size() && Stream.of(texts).anyMatch(lexemes.get(index)::is);
+    }
+
+    /** Without the cast it would be described with the type of the other sides' column. */
+    private static Optional<String> asDeclaredText(Lexeme parameter, List<Integer> declaredOids) {
+        int index = parameter.parameterNumber() - 1;
+        int oid = index < 0 || index >= declaredOids.size() ? Parameters.UNSPECIFIED : declaredOids.get(index);
+        return oid == Parameters.UNSPECIFIED || oid == PostgresType.NUMERIC.oid()
+                ? Optional.empty()
+                : Optional.of("CAST(%s AS TEXT)".formatted(parameter.value()));
     }
 
     private static Optional<String> typed(Lexeme parameter, List<Integer> declaredOids) {

@@ -2,9 +2,11 @@ package io.tidewater.server.postgres.types;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.format.TextValues;
+import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.TimeText;
+import io.tidewater.spi.sql.WordedText;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -30,8 +32,6 @@ public final class Parameters {
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
-    private static final Pattern HALF_OF_DAY = Pattern.compile("(?i) [AP]M$");
-
     private Parameters() {}
 
     /** {@code inferredOid} plans the statement, so it is asked only when the bytes cannot be read without it. */
@@ -48,14 +48,19 @@ public final class Parameters {
         boolean ambiguous = declaredOid == UNSPECIFIED
                 && (text.startsWith("\\x")
                         || text.startsWith("{")
-                        || withOffset(text) != null
-                        || withWord(text) != null);
+                        || hasZone(text)
+                        || TimeWords.asInPostgres(text) != null);
         int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
         if (declaredOid == PostgresType.TIMESTAMPTZ.oid()
-                && TextValues.asParameter(text) instanceof TimeText(String _, String inUtc)
+                && TextValues.asParameter(parse(PostgresType.TIMESTAMPTZ, text))
+                        instanceof TimeText(String _, String inUtc)
                 && inUtc != null) {
             // As in binary, so that an INSERT can store it without a cast.
             return Instant.parse(inUtc);
+        }
+        if (ambiguous && oid == PostgresType.TEXT.oid() && hasZone(text)) {
+            // No type is inferred in a row or in arithmetic, where it still decides whether the zone counts.
+            return new WordedText(text, parse(PostgresType.TIMESTAMPTZ, text).toString());
         }
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
@@ -113,34 +118,29 @@ public final class Parameters {
         }
     }
 
-    private static Object parse(PostgresType type, String text) {
+    private static Object parse(PostgresType type, String given) {
+        String meant = TimeWords.asInPostgres(given);
+        String text = meant == null ? given : meant;
         return switch (type) {
             case BOOL -> parseBoolean(text.strip());
             case INT2, INT4, INT8, OID -> Long.parseLong(text.strip());
             case FLOAT4 -> (float) parseFloating(text.strip());
             case FLOAT8 -> parseFloating(text.strip());
             case NUMERIC -> shortened(parseDecimal(text.strip()));
-            case BYTEA -> TextFormat.parseBytes(text);
+            case BYTEA -> TextFormat.parseBytes(given);
             case DATE, TIMESTAMP -> {
-                String meant = withWord(text);
-                if (meant != null && HALF_OF_DAY.matcher(text).find()) {
-                    yield meant.replace("Z", "");
-                }
                 Matcher zoned = withOffset(text);
                 yield zoned == null ? text : zoned.group(1);
             }
             case TIMESTAMPTZ -> {
-                String meant = withWord(text);
-                if (meant != null) {
-                    yield meant;
-                }
                 Matcher zoned = withOffset(text);
                 yield zoned == null || zoned.end(1) > DATE_CHARS
                         ? text
                         : zoned.group(1) + " 00:00:00"
                                 + text.substring(DATE_CHARS).strip();
             }
-            default -> text;
+            case TIME -> text;
+            default -> meant == null ? given : new WordedText(given, meant);
         };
     }
 
@@ -157,13 +157,8 @@ public final class Parameters {
         };
     }
 
-    /** In UTC, a time that ends in a word which DuckDB would ignore or misread, such as PM or BST. */
-    private static @Nullable String withWord(String text) {
-        return !text.isEmpty()
-                        && Character.isLetter(text.charAt(text.length() - 1))
-                        && TextValues.asParameter(text) instanceof TimeText time
-                ? time.inUtc()
-                : null;
+    private static boolean hasZone(String text) {
+        return withOffset(text) != null || TextValues.asParameter(text) instanceof TimeText;
     }
 
     private static @Nullable Matcher withOffset(String text) {
