@@ -114,7 +114,9 @@ public final class LogPart implements AutoCloseable {
         return node.load().fill();
     }
 
+    /** One thread calls it, and often: each call has the free space measured for the next. */
     public boolean isDiskFullOrHung() {
+        disk.measure();
         return disk.isFullOrHung();
     }
 

@@ -12,6 +12,11 @@ public interface Disk {
     @Nullable
     SegmentFile allocate(int sizeBytes);
 
+    /** Whether others have lately taken the room that {@link #allocate} leaves for sealing. It does not block. */
+    default boolean lacksRoomToSeal() {
+        return false;
+    }
+
     /** Runs an fsync away from the log's thread, and then {@code done} on it. */
     void sync(Runnable work, Runnable done);
 

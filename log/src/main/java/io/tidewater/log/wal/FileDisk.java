@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -43,7 +44,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
     private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
     private final LongAdder unsyncedBytes = new LongAdder();
+    private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
     private volatile boolean full;
+    private volatile boolean lacksRoomToSeal;
     private volatile @Nullable Deadline syncOverdue;
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
@@ -90,10 +93,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public synchronized @Nullable SegmentFile allocate(int sizeBytes) {
         Path path = folder.resolve(UUID.randomUUID() + ".wal");
         try {
-            // Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record.
-            long sealBytes =
-                    files.stream().mapToLong(file -> file.bytes.byteSize()).reduce(sizeBytes, Math::max);
-            if (freeBytes.getAsLong() < sizeBytes + sealBytes) {
+            if (freeBytes.getAsLong() < sizeBytes + Math.max(sizeBytes, sealBytes())) {
                 throw new IOException("What is left of the disk is kept for sealing");
             }
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
@@ -115,10 +115,29 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    /** Whether the last attempt to add a file failed, or a sync hangs. */
+    /** Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record. */
+    private long sealBytes() {
+        return files.stream().mapToLong(file -> file.bytes.byteSize()).max().orElse(0);
+    }
+
+    @Override
+    public boolean lacksRoomToSeal() {
+        return lacksRoomToSeal;
+    }
+
+    /** Looks at the free space, on another thread since the disk may hang. A quiet log asks for no file that would show it. One thread calls. */
+    public CompletableFuture<Void> measure() {
+        if (measuring.isDone()) {
+            measuring = CompletableFuture.runAsync(
+                    () -> lacksRoomToSeal = freeBytes.getAsLong() < sealBytes(), Thread::startVirtualThread);
+        }
+        return measuring;
+    }
+
+    /** Whether the last attempt to add a file failed, a seal may not fit, or a sync hangs. */
     public boolean isFullOrHung() {
         Deadline overdue = syncOverdue;
-        return full || (overdue != null && overdue.hasPassed());
+        return full || lacksRoomToSeal || (overdue != null && overdue.hasPassed());
     }
 
     /** See {@link SyncDelay}. */

@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +30,34 @@ class FileDiskTest {
                     .hasSize(4);
             assertThat(disk.isFullOrHung()).isTrue();
         }
+    }
+
+    @Test
+    void aDiskThatOthersFillIsFullThoughTheLogAsksForNoFile(@TempDir Path folder) {
+        AtomicLong freeBytes = new AtomicLong(1 << 20);
+        try (FileDisk disk = new FileDisk(folder, Runnable::run, freeBytes::get)) {
+            disk.allocate(10_000);
+            freeBytes.set(9_999);
+            disk.measure().join();
+            assertThat(disk.isFullOrHung()).isTrue();
+
+            freeBytes.set(10_000);
+            disk.measure().join();
+            assertThat(disk.isFullOrHung()).isFalse();
+        }
+    }
+
+    @Test
+    void spareFilesGiveWayToASeal(@TempDir Path folder) {
+        AtomicLong freeBytes = new AtomicLong(1 << 20);
+        try (FileDisk disk = new FileDisk(folder, Runnable::run, freeBytes::get)) {
+            FilePool pool = new FilePool(disk, 10_000);
+            Stream.generate(() -> disk.allocate(10_000)).limit(5).forEach(pool::add);
+            freeBytes.set(0);
+            disk.measure().join();
+            LongStream.range(0, 5).forEach(pool::tick);
+        }
+        assertThat(folder.toFile().listFiles()).hasSize(2);
     }
 
     @Test
