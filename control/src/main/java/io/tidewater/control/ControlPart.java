@@ -45,6 +45,9 @@ public final class ControlPart implements AutoCloseable {
     /** What a restore waits for, if its only fault is that the store's cluster may be running elsewhere. */
     public static final String UNPROVED_RESTORE = RecordKeeper.UNPROVED;
 
+    /** The name of a metric. */
+    public static final String VOTER_BEHIND = "controller_voter_behind";
+
     public static final String DECLARE_GONE_RISK =
             "Recovery stops waiting for this node's disk. If another replica has also lost its disk or has an old one,"
                     + " replicated rows that are not yet durable may be lost.";
@@ -138,7 +141,7 @@ public final class ControlPart implements AutoCloseable {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
-            service = new ControllerService(context, voters, store, tables, times, self.place(), link::holdsLease);
+            service = new ControllerService(context, voters, store, tables, times, self.place(), link::holdsLease, () -> link.state().version());
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         link.reportMemory(context.memoryBytes());
@@ -157,7 +160,17 @@ public final class ControlPart implements AutoCloseable {
                         "definitions_lease",
                         "1 if this node can prove its tables and keys current, and so serves clients",
                         () -> link.holdsLease() ? 1 : 0);
-        return new ControlPart(voters, joining, link, recordCheck, service);
+        ControlPart part = new ControlPart(voters, joining, link, recordCheck, service);
+        context.metrics()
+                .gauge(
+                        VOTER_BEHIND,
+                        "1 if this node is a voter that does not count toward the controller's quorum now",
+                        () -> part.votingTrouble() == null ? 0 : 1);
+        return part;
+    }
+
+    private @Nullable String votingTrouble() {
+        return service == null ? null : service.votingTrouble();
     }
 
     public Cluster cluster() {
@@ -199,7 +212,7 @@ public final class ControlPart implements AutoCloseable {
                 state.version(),
                 unproved != null ? unproved : link.waitingFor(),
                 link.leaseTrouble(),
-                service == null ? null : service.votingTrouble(),
+                votingTrouble(),
                 recordCheck.isLeftBehind(state.version()));
     }
 

@@ -10,11 +10,15 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -23,6 +27,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +44,15 @@ final class ControllerService implements AutoCloseable {
     private final Timing timing;
     private final Voter voter;
     private final Acquaintances acquaintances;
+    private final LongSupplier heardVersion;
+    private final Trouble lagging;
     private final ControllerTerm.Surroundings surroundings;
     /** Its queue is bounded by its callers: each node has one sync, nudge and registration outstanding. */
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     // Owned by the thread.
+    private final VoterLag lag = new VoterLag();
     private @Nullable ControllerTerm leadership;
     private boolean rehearsed;
     private @Nullable ScheduledFuture<?> nextTick;
@@ -56,7 +64,10 @@ final class ControllerService implements AutoCloseable {
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
             String place,
-            BooleanSupplier holdsLease) {
+            BooleanSupplier holdsLease,
+            LongSupplier heardVersion) {
+        this.heardVersion = heardVersion;
+        lagging = context.background().trouble("Following the controller's log", Background.NO_TABLE);
         this.context = context;
         this.voters = voters;
         timing = ControlSettings.timing(context.settings());
@@ -107,7 +118,8 @@ final class ControllerService implements AutoCloseable {
 
     @Nullable
     String votingTrouble() {
-        return voter.trouble();
+        String trouble = voter.trouble();
+        return trouble != null || lagging.error().isEmpty() ? trouble : voter.catchingUp();
     }
 
     /** Stops deciding, and if this voter leads, blocks until another does. */
@@ -144,6 +156,7 @@ final class ControllerService implements AutoCloseable {
         boolean elected = context.nodeId().equals(voter.leader());
         tickWithin(leadership != null ? QUIET_TICK_MILLIS : elected ? Controller.TICK_MILLIS : FOLLOWER_TICK_MILLIS);
         acquaintances.follow(voter.state(), Deadline.nowMillis());
+        checkLag();
         Voter.Term term = voter.leadingTerm();
         if (leadership != null && !leadership.continuesIn(term)) {
             resign();
@@ -159,6 +172,17 @@ final class ControllerService implements AutoCloseable {
             rehearsed = true;
             ControlState state = voter.state();
             Thread.startVirtualThread(() -> Rehearsal.play(state, voters, timing));
+        }
+    }
+
+    private void checkLag() {
+        if (lag.isBehind(voter.state().version(), heardVersion.getAsLong(), Deadline.nowMillis())) {
+            lagging.failed(new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "Voter %s lacks committed changes, so it does not count toward the quorum"
+                            .formatted(context.nodeId())));
+        } else {
+            lagging.succeeded();
         }
     }
 

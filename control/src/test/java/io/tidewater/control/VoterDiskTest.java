@@ -248,6 +248,38 @@ class VoterDiskTest extends ClusterFixture {
     }
 
     @Test
+    void aWrongDigestBesideTheLeadersSnapshotKeepsNobodyOut() throws IOException {
+        startWithPurgedLogs();
+        nodes.killAll();
+        for (String voter : VOTERS) {
+            for (Path snapshot : raftFiles(voter, SNAPSHOT)) {
+                Files.writeString(Path.of(snapshot + ".md5"), "0".repeat(32) + " *" + snapshot.getFileName());
+            }
+        }
+        startWithoutNewSnapshots();
+        String leader = nodes.leader();
+        List<String> followers = nodes.votersOtherThan(leader);
+        nodes.loseDisks(List.of(followers.getFirst()));
+        nodes.start(followers.getFirst());
+        nodes.awaitVoting(followers.getFirst());
+
+        nodes.kill(followers.getLast());
+        nodes.create(NOTES);
+    }
+
+    @Test
+    void aVoterThatHasLostItsSnapshotsFolderRejoins() throws IOException {
+        startWithPurgedLogs();
+        nodes.kill("n3");
+        FileUtils.deleteFully(raftFile("n3", SNAPSHOT).getParent());
+        nodes.start("n3");
+        nodes.awaitVoting("n3");
+
+        nodes.kill("n1");
+        nodes.create(NOTES);
+    }
+
+    @Test
     void aVoterDoesNotTakeOtherVotersFromItsSettings() {
         startWithTable();
         nodes.kill("n3");
@@ -286,8 +318,7 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
     }
 
-    /** Returns that follower. */
-    private String rebuildAFollowerFromASnapshot(boolean damaged) throws IOException {
+    private void startWithPurgedLogs() throws IOException {
         nodes.set("cluster.snapshot_every", "4");
         startWithTable();
         // A restart closes each log's open segment, which lets the snapshots purge it.
@@ -301,12 +332,21 @@ class VoterDiskTest extends ClusterFixture {
                 nodes.current();
             }
         }
+    }
+
+    /** No later snapshot may come to the rescue. */
+    private void startWithoutNewSnapshots() {
+        nodes.set("cluster.snapshot_every", "1000000");
+        nodes.start(VOTERS);
+        VOTERS.forEach(nodes::awaitVoting);
+    }
+
+    /** Returns that follower. */
+    private String rebuildAFollowerFromASnapshot(boolean damaged) throws IOException {
+        startWithPurgedLogs();
         if (damaged) {
-            // No later snapshot may come to the rescue.
             nodes.killAll();
-            nodes.set("cluster.snapshot_every", "1000000");
-            nodes.start(VOTERS);
-            VOTERS.forEach(nodes::awaitVoting);
+            startWithoutNewSnapshots();
         }
         String leader = nodes.leader();
         String emptied = nodes.votersOtherThan(leader).getFirst();

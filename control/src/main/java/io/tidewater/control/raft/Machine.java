@@ -2,29 +2,24 @@ package io.tidewater.control.raft;
 
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +32,7 @@ final class Machine extends BaseStateMachine {
 
     private static final Message OUT_OF_DATE = Message.valueOf("out of date");
 
-    /** The latest snapshot, as it should be on the disk. */
-    private record Saved(Path file, ByteBuffer content) {}
-
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final Snapshots snapshots = new Snapshots();
     private final Path incarnationFile;
     private final Runnable onRoleChange;
 
@@ -48,9 +40,6 @@ final class Machine extends BaseStateMachine {
     private volatile long incarnation;
     private volatile long lastChangeIndex = -1;
     private volatile @Nullable Throwable logFailure;
-
-    /** Guarded by {@link #storage}. */
-    private @Nullable Saved saved;
 
     /** The incarnation has a file of its own because it must be known before the log is replayed. */
     Machine(Path incarnationFile, Runnable onRoleChange) {
@@ -80,21 +69,9 @@ final class Machine extends BaseStateMachine {
         return logFailure;
     }
 
-    /** Ratis sends a snapshot as it lies on the disk. This writes it again if it is damaged or gone, and says whether it did. */
+    /** See {@link Snapshots#mend}. */
     boolean mendSnapshot() throws IOException {
-        synchronized (storage) {
-            if (saved == null) {
-                return false;
-            }
-            try {
-                CheckedFile.read(saved.file());
-                return false;
-            } catch (IOException e) {
-                LOG.warn("The controller's snapshot is written again from memory: {}", e.toString());
-                CheckedFile.write(saved.file(), saved.content().array());
-                return true;
-            }
-        }
+        return snapshots.mend();
     }
 
     @Override
@@ -108,16 +85,12 @@ final class Machine extends BaseStateMachine {
                 .startAndTransition(
                         () -> {
                             super.initialize(server, groupId, raftStorage);
-                            storage.init(raftStorage);
+                            snapshots.init(raftStorage);
                             if (Files.exists(incarnationFile)) {
                                 incarnation = ByteBuffer.wrap(CheckedFile.read(incarnationFile))
                                         .getLong();
                             }
                             loadSnapshot();
-                            requireNoSkippedSnapshot(raftStorage
-                                    .getStorageDir()
-                                    .getStateMachineDir()
-                                    .toPath());
                         },
                         IOException.class);
     }
@@ -136,7 +109,7 @@ final class Machine extends BaseStateMachine {
 
     @Override
     public StateMachineStorage getStateMachineStorage() {
-        return storage;
+        return snapshots;
     }
 
     @Override
@@ -154,12 +127,7 @@ final class Machine extends BaseStateMachine {
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
-        File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-        byte[] content = Change.whole(state).encode();
-        CheckedFile.write(file.toPath(), content);
-        FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
-        keep(file.toPath(), content);
+        snapshots.save(last, Change.whole(state).encode());
         return last.getIndex();
     }
 
@@ -174,31 +142,11 @@ final class Machine extends BaseStateMachine {
     }
 
     private void loadSnapshot() throws IOException {
-        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-        if (snapshot != null) {
-            byte[] content = CheckedFile.read(snapshot.getFile().getPath());
-            Change whole = Change.decode(content);
-            keep(snapshot.getFile().getPath(), content);
-            advance(whole.applyTo(ControlState.EMPTY), snapshot.getIndex());
-            setLastAppliedTermIndex(snapshot.getTermIndex());
-        }
-    }
-
-    private void keep(Path file, byte[] content) {
-        synchronized (storage) {
-            saved = new Saved(file, ByteBuffer.wrap(content));
-        }
-    }
-
-    /** Ratis takes a snapshot whose digest it cannot read for no snapshot at all. */
-    private void requireNoSkippedSnapshot(Path folder) throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            if (lastChangeIndex < 0
-                    && files.anyMatch(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
-                            .matcher(file.getFileName().toString())
-                            .matches())) {
-                throw new IOException("A snapshot in %s cannot be read".formatted(folder));
-            }
+        byte[] content = snapshots.load();
+        if (content != null) {
+            TermIndex last = Objects.requireNonNull(snapshots.getLatestSnapshot()).getTermIndex();
+            advance(Change.decode(content).applyTo(ControlState.EMPTY), last.getIndex());
+            setLastAppliedTermIndex(last);
         }
     }
 

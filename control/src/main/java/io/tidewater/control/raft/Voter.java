@@ -109,6 +109,7 @@ public final class Voter implements AutoCloseable {
     private volatile @Nullable RaftMember member;
     private volatile String trouble = "this voter to read its log";
     private volatile @Nullable String yielding;
+    private volatile boolean catchingUp = true;
     private volatile boolean closed;
 
     /** @param canServe whether it could lead from a state without the store. Otherwise it relieves no leader */
@@ -173,7 +174,7 @@ public final class Voter implements AutoCloseable {
                 trouble(), leader() == null ? "the controller to elect a leader" : "the controller's leader to answer");
     }
 
-    /** What keeps this voter from counting toward the quorum, if anything. */
+    /** What keeps this voter from counting toward the quorum, if anything. It does not block. */
     public @Nullable String trouble() {
         RaftMember current = member;
         if (current == null) {
@@ -184,9 +185,11 @@ public final class Voter implements AutoCloseable {
             return "voters %s to answer, since the disk of %s may be old after its restart"
                     .formatted(String.join(", ", unheard), self);
         }
-        return current.gate().needsAnswers(current.standing().end())
-                ? "the log of voter %s to catch up".formatted(self)
-                : null;
+        return catchingUp ? catchingUp() : null;
+    }
+
+    public String catchingUp() {
+        return "the log of voter %s to catch up".formatted(self);
     }
 
     /** Stops waiting for the answer of a voter that an operator has declared gone. */
@@ -320,6 +323,7 @@ public final class Voter implements AutoCloseable {
                     outdated = attend(opened);
                 } finally {
                     member = null;
+                    catchingUp = true;
                     gate = new VoterGate(self, voters);
                     if (opened.closeRemembering() && !outdated) {
                         gate = opened.gate();
@@ -346,7 +350,8 @@ public final class Voter implements AutoCloseable {
                 failing.succeeded();
             }
             Standing own = current.standing();
-            if (current.gate().needsAnswers(own.end())) {
+            catchingUp = current.gate().needsAnswers(own.end());
+            if (catchingUp) {
                 Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
                 answers.put(self, current.standing());
                 if (isOutdated(current, answers)) {

@@ -1,5 +1,6 @@
 package io.tidewater.server.observe;
 
+import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
@@ -116,7 +117,7 @@ public final class ClusterTables {
                     return row(
                             member.id(),
                             lowerCase(member.state()),
-                            member.caughtUp() && byNode.containsKey(member.id()),
+                            member.caughtUp() && values.getOrDefault(ControlPart.VOTER_BEHIND, 1.0) == 0,
                             member.roles().stream()
                                     .sorted()
                                     .map(ClusterTables::lowerCase)

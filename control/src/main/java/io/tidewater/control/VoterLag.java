@@ -1,0 +1,18 @@
+package io.tidewater.control;
+
+/** Whether a voter lacks a change that its node has long heard of as committed. It reads no clock, and is not thread-safe. */
+final class VoterLag {
+    /** A follower learns of a commit with the next heartbeat at the latest. */
+    static final long PATIENCE_MILLIS = 3_000;
+
+    private long wantedVersion;
+    private long wantedSinceMillis;
+
+    boolean isBehind(long appliedVersion, long heardVersion, long nowMillis) {
+        if (appliedVersion >= wantedVersion) {
+            wantedVersion = heardVersion;
+            wantedSinceMillis = nowMillis;
+        }
+        return nowMillis - wantedSinceMillis >= PATIENCE_MILLIS;
+    }
+}
