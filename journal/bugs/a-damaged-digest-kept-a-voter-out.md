@@ -9,6 +9,7 @@ and `system.failures` was empty, so a rolling restart would have gone on and los
 A missing folder counted as a fault of the disk, which is waited out. And `caught_up` spoke only of a node's replicas.
 
 **Fix.** `Snapshots` replaces Ratis's storage for them. It reads no digest, works one out from the checked snapshot, and makes its folder.
+The test for that then hung: with entries missing between snapshot and log, Ratis looks for them without end and cannot be closed. So that gap is now looked for before it starts.
 A voter that may not vote yet, or has lacked a committed change for 3 s, is not shown as `caught_up`. The second is also named in `system.failures`, whatever its cause.
 The figure by which partitions move is left alone, since a voter that waits for another can still lead partitions.
 

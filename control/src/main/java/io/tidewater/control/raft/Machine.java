@@ -91,6 +91,7 @@ final class Machine extends BaseStateMachine {
                                         .getLong();
                             }
                             loadSnapshot();
+                            RatisFiles.requireNoGapAfter(lastChangeIndex, raftStorage);
                         },
                         IOException.class);
     }

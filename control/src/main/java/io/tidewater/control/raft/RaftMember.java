@@ -112,10 +112,6 @@ final class RaftMember implements AutoCloseable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
-            SnapshotInfo snapshot = machine.getLatestSnapshot();
-            if (division.getRaftLog().getStartIndex() > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
-                throw new IOException("No snapshot covers the entries that were purged from the log");
-            }
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -370,7 +366,7 @@ final class RaftMember implements AutoCloseable {
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("7MB"));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, RatisFiles.MAX_ENTRY);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
