@@ -141,7 +141,15 @@ public final class ControlPart implements AutoCloseable {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
-            service = new ControllerService(context, voters, store, tables, times, self.place(), link::holdsLease, () -> link.state().version());
+            service = new ControllerService(
+                    context,
+                    voters,
+                    store,
+                    tables,
+                    times,
+                    self.place(),
+                    link::holdsLease,
+                    () -> link.state().version());
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         link.reportMemory(context.memoryBytes());

@@ -18,7 +18,6 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
-import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -64,9 +63,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             Runnable hurry) {}
 
     private final Surroundings around;
-    private final Peers peers;
+    private final SyncCalls calls;
     private final Voter.Term term;
-    private final Timing timing;
 
     private final Controller controller;
     private final Thread keeper;
@@ -89,9 +87,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     ControllerTerm(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
 
         this.around = around;
-        this.peers = around.context().peers();
+        this.calls = new SyncCalls(around.context().peers(), timing.failureTimeoutMillis());
         this.term = term;
-        this.timing = timing;
         state = term.state();
         inDoubt = term.inDoubt();
         Metrics metrics = around.context().metrics();
@@ -204,7 +201,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         syncs.increment();
         sync.changes().forEach(change -> syncBytes.add(change.length));
         around.acquaintances().locate(member);
-        peers.call(member.id(), ControlProtocol.SYNC, sync, timing.failureTimeoutMillis())
+        calls.send(member, sync)
                 .whenCompleteAsync(
                         (report, failure) -> handle(current -> {
                             if (failure == null) {

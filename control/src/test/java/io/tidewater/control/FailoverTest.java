@@ -12,7 +12,11 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
@@ -28,6 +32,28 @@ class FailoverTest extends ClusterFixture {
 
             await("it knows", () -> alone.describe().cutOff());
             assertThat(nodes.part("n5").describe().cutOff()).isFalse();
+        }
+    }
+
+    @Test
+    void aNodeThatOnlyTheControllersLeaderCannotReachIsUpThroughAnother() throws IOException {
+        long before = startWithTable().version();
+        String leader = nodes.leader();
+        String cut = nodes.votersOtherThan(leader).getFirst();
+        AtomicBoolean wasDown = new AtomicBoolean();
+        nodes.cluster(leader).subscribe(state -> {
+            if (state.version() > before && state.members().get(cut).state() == Member.State.DOWN) {
+                wasDown.set(true);
+            }
+        });
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            nodes.misdirect(leader, cut, "127.0.0.1:" + silent.getLocalPort());
+            await("it is taken for down", wasDown::get);
+
+            await(
+                    "it is up again",
+                    () -> nodes.cluster(leader).state().members().get(cut).state() == Member.State.UP);
+            assertThat(nodes.leader()).isEqualTo(leader);
         }
     }
 

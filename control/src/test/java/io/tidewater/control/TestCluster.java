@@ -143,6 +143,11 @@ final class TestCluster implements AutoCloseable {
         return node.part();
     }
 
+    /** From now on one node dials another, a voter, at this address. */
+    void misdirect(String from, String voter, String address) {
+        running.get(from).node().context().peers().locate(voter, address);
+    }
+
     /** Closes the sockets first, so that the others see a crash. */
     void kill(String id) {
         Running node = running.remove(id);

@@ -138,7 +138,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     public void start(CompletableFuture<Identity> mayRegister) {
-        peers.serve(ControlProtocol.SYNC, this::sync);
+        peers.serve(ControlProtocol.SYNC_WITH_DETOURS, this::sync);
         peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
                 ControlProtocol.NEWS,

@@ -28,11 +28,14 @@ public final class ControlProtocol {
     public static final Method<Sync, Report> SYNC =
             Method.of(102, "sync", Method.Lane.CONTROLLER, Sync.class, Report.class);
 
+    /** The same, to a node that the leader may not reach directly. */
+    public static final Method<Sync, Report> SYNC_WITH_DETOURS = SYNC.withDetours();
+
     /** From a node to the leader: it has something to report, so sync it now. */
     public static final Method<Empty, Empty> NUDGE =
             Method.of(103, "nudge", Method.Lane.CONTROLLER, Empty.class, Empty.class);
 
-    /** From a voter to every node, only to open the connection that it would need as leader. */
+    /** From a voter to every node, only to open or test the connection that it would need as leader. */
     public static final Method<Empty, Empty> GREET =
             Method.of(105, "greet", Method.Lane.CONTROLLER, Empty.class, Empty.class);
 

@@ -145,7 +145,8 @@ final class Machine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         byte[] content = snapshots.load();
         if (content != null) {
-            TermIndex last = Objects.requireNonNull(snapshots.getLatestSnapshot()).getTermIndex();
+            TermIndex last =
+                    Objects.requireNonNull(snapshots.getLatestSnapshot()).getTermIndex();
             advance(Change.decode(content).applyTo(ControlState.EMPTY), last.getIndex());
             setLastAppliedTermIndex(last);
         }

@@ -87,7 +87,8 @@ final class FilePool {
             disk.chore(segment.file::unload, () -> add(segment.file));
             return true;
         });
-        if (spares.size() > MIN_SPARES && (disk.lacksRoomToSeal() || now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS)) {
+        if (spares.size() > MIN_SPARES
+                && (disk.lacksRoomToSeal() || now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS)) {
             disk.chore(spares.removeFirst().file()::delete, () -> {});
         }
     }
