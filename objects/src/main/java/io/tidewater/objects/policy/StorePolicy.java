@@ -261,12 +261,15 @@ public final class StorePolicy implements AutoCloseable {
         }
     }
 
-    /** An upload that is overdue is joined by a second copy, and not replaced, unless an outage explains its silence. */
+    /**
+     * An upload that is overdue is joined by a copy, and not replaced, unless an outage explains its silence. A copy's connection
+     * may be dead too, so more follow, ever more rarely.
+     */
     private <T> Future<T> awaitUpload(Request<T> request, Copies<T> copies, AttemptTimer patience, Deadline callers)
             throws InterruptedException {
         long startMillis = Deadline.nowMillis();
         long outages = health.outages();
-        Deadline usual = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
+        Deadline nextCopy = Deadline.afterMillis(pace.patienceMillis(request.sizeBytes()));
         Deadline grace = null;
         while (true) {
             Future<T> answered = copies.await(callers.atMostMillis(STALL_MILLIS));
@@ -280,19 +283,19 @@ public final class StorePolicy implements AutoCloseable {
             if (callers.hasPassed() || health.isDown() || health.outages() != outages) {
                 throw timedOut();
             }
-            if (!usual.hasPassed()) {
-                continue;
-            }
-            if (grace == null) {
-                grace = Deadline.afterMillis(UploadPace.graceMillis(request.sizeBytes()));
-            } else if (grace.hasPassed()) {
-                pace.record(request.sizeBytes(), Deadline.nowMillis() - startMillis);
+            long spentMillis = Deadline.nowMillis() - startMillis;
+            if (grace != null && grace.hasPassed()) {
+                pace.record(request.sizeBytes(), spentMillis);
                 throw timedOut();
             }
-            if (copies.count() == 1) {
+            if (nextCopy.hasPassed() || (grace != null && copies.count() == 1)) {
+                if (grace == null) {
+                    grace = Deadline.afterMillis(UploadPace.graceMillis(request.sizeBytes()));
+                }
                 hedgedWrites.increment();
                 send(copies);
                 patience.restart();
+                nextCopy = Deadline.afterMillis(2 * spentMillis);
             }
         }
     }

@@ -33,7 +33,7 @@ final class UploadPace {
         return MARGIN * expectedMillis(sizeBytes);
     }
 
-    /** If two copies are silent and the store answers others, the link is probably narrow, so they get this much more. */
+    /** If all copies are silent and the store answers others, the link is probably narrow, so they get this much more. */
     static long graceMillis(long sizeBytes) {
         return Math.min(sizeBytes, BUFFERED_BYTES) / LEAST_BYTES_PER_MILLI;
     }

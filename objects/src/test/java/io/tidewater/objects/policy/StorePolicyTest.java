@@ -199,6 +199,18 @@ class StorePolicyTest {
         }
     }
 
+    /** No retry follows the deadline, so only a further copy can answer. */
+    @Test
+    void uploadWhoseCopyIsLostTooGetsAnother() {
+        AtomicInteger attempts = new AtomicInteger();
+        Supplier<String> upload = () -> attempts.incrementAndGet() < 3 ? hang(new CountDownLatch(0)) : "third";
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            Request<String> request = new Request<>(Mode.UPLOAD, "write", 1 << 20, upload);
+            assertThat(policy.perform(request, BACKLOG, Deadline.afterMillis(1_000)))
+                    .isEqualTo("third");
+        }
+    }
+
     /** Its grace would outlast the test. */
     @Test
     void silentUploadIsGivenUpInAnOutage() throws InterruptedException {
