@@ -33,6 +33,7 @@ class Partition:
         written = body and body["sequence"] < len(self.batches)
         return {
             **{"table_id": "1", "held": True, "generation": 1, "incarnation": 1, "level": "replicated", "token": "t"},
+            "columns": [{"name": "id", "type": "BIGINT"}],
             "state": "written" if written else "not_written",
             "next_sequence": len(self.batches),
             "bookmark": self.bookmark,

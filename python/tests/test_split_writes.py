@@ -1,5 +1,8 @@
 """Writes that take several batches, through lost answers and restarts."""
 
+import io
+
+import pandas
 import pyarrow
 import pytest
 
@@ -161,5 +164,25 @@ def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypa
     cluster.restore()
 
     client.producer(table, "job").write(as_arrow(range(400)))
+
+    assert stored(client, table) == list(range(400))
+
+
+@pytest.mark.parametrize("form", [lambda frame: frame, lambda frame: frame.to_dict("records")])
+@pytest.mark.parametrize("bad", ["x,2027-02-28 10:00:00", "399,2027-02-30 10:00:00"])
+def test_mending_a_bad_row_doubles_none_although_it_changes_the_inferred_type(client, table, monkeypatch, form, bad):
+    monkeypatch.setattr("tidewater.producer._MAX_BODY_BYTES", 5_000)
+
+    def frame(last):
+        lines = ["id,ts", *(f"{number},2027-01-05 10:00:00" for number in range(399)), last]
+        return form(pandas.read_csv(io.StringIO("\n".join(lines)), parse_dates=["ts"]))
+
+    producer = client.producer(table, "job")
+    client.query(f"ALTER TABLE {table} ADD COLUMN ts TIMESTAMP")
+    with pytest.raises(TidewaterError, match="Row 400,") as failure:
+        producer.write(frame(bad))
+    assert failure.value.outcome == "partly_written"
+
+    client.producer(table, "job").write(frame("399,2027-02-28 10:00:00"))
 
     assert stored(client, table) == list(range(400))

@@ -1,10 +1,12 @@
 """What a producer stores with its batches, so that a later process can go on with its split writes."""
 
 import re
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from tidewater.digest import Digest
 from tidewater.encoding import Sliceable
+from tidewater.readings import Reading
 
 # As many as fit in a bookmark's 512 characters.
 MAX_PIECES = 20
@@ -19,8 +21,8 @@ class Piece:
     #: By this it can grow. An inherited piece has none.
     state: Digest = field(default_factory=Digest, compare=False)
 
-    def followed_by(self, rows: Sliceable) -> "Piece":
-        state = self.state.followed_by(rows)
+    def followed_by(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Piece":
+        state = self.state.followed_by(rows, readings)
         return Piece(self.rows + len(rows), str(state), state)
 
 
@@ -60,21 +62,23 @@ class Bookmark:
     def pieces(self) -> tuple[Piece, ...]:
         return self.inherited + self.own
 
-    def repeating(self, rows: Sliceable) -> "Bookmark | None":
+    def repeating(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Bookmark | None":
         """Takes over the longest inherited piece with which the rows begin, and beyond which they go."""
         beginning, longest = NO_ROWS, None
         for length in sorted({piece.rows for piece in self.inherited if piece.rows < len(rows)}):
-            beginning = beginning.followed_by(rows[beginning.rows : length])
+            beginning = beginning.followed_by(rows[beginning.rows : length], readings)
             longest = beginning if beginning in self.inherited else longest
         if longest is None:
             return None
         index = self.inherited.index(longest)
         return replace(self, inherited=self.inherited[:index] + self.inherited[index + 1 :], own=(*self.own, longest))
 
-    def after_part(self, rows: Sliceable, extends: bool, last_write: int) -> "Bookmark":
+    def after_part(
+        self, rows: Sliceable, readings: Mapping[str, Reading], extends: bool, last_write: int
+    ) -> "Bookmark":
         """After a batch that does not finish its write."""
         own = self.own if extends else (*self.own[-MAX_PIECES:], NO_ROWS)
-        grown = (*own[:-1], own[-1].followed_by(rows))
+        grown = (*own[:-1], own[-1].followed_by(rows, readings))
         return Bookmark(self.extra_batches + 1, max(self.last_write, last_write), self.inherited, grown)
 
     def after_writes(self, finished: int) -> "Bookmark":

@@ -1,6 +1,7 @@
 """Writes that are retried without ever doubling a row."""
 
 import json
+import re
 import secrets
 from dataclasses import dataclass
 from types import TracebackType
@@ -9,6 +10,7 @@ from typing import Any, Literal, Self, TypeAlias
 from tidewater.bookmark import MAX_PIECES, Bookmark
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
+from tidewater.readings import readings_of
 from tidewater.transport import Transport, attempt_seconds, retry
 
 Level: TypeAlias = Literal["accepted", "replicated", "durable"]
@@ -80,7 +82,9 @@ class Producer:
         self._path = path
         self._id = producer_id
         self._timeout = timeout
-        self._table_id = transport.call(path, timeout)["table_id"]
+        table = transport.call(path, timeout)
+        self._table_id = table["table_id"]
+        self._readings = readings_of(table["columns"])
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._write: _Write | None = None
@@ -112,7 +116,9 @@ class Producer:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
         whole = to_sequence(rows)
         write = _Write(level, [whole])
-        while self._bookmark.inherited and (bookmark := self._bookmark.repeating(rest := whole[write.rows_written :])):
+        while self._bookmark.inherited and (
+            bookmark := self._bookmark.repeating(rest := whole[write.rows_written :], self._readings)
+        ):
             self._bookmark = bookmark
             write.skip(rest, bookmark.own[-1].rows)
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
@@ -182,6 +188,7 @@ class Producer:
                     write.halve()
                     continue
                 error.rows_written = write.rows_written
+                _count_from_first_row(error)
                 if not write.uncertain:
                     self._write = None
                     if write.parts and write.rows_written:
@@ -222,7 +229,10 @@ class Producer:
         if len(body) > _MAX_BODY_BYTES:
             raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
         if len(write.parts) > 1:
-            after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
+            if not write.extends:
+                # The next process will know the columns that have been added since this one began.
+                self._readings = readings_of(self._columns())
+            after = before.after_part(rows, self._readings, write.extends, self.next_sequence + self._open_calls - 1)
         else:
             after = before.after_writes(self.next_sequence + 1)
         if after != before:
@@ -297,6 +307,9 @@ class Producer:
 
         return retry(attempt, self._timeout)
 
+    def _columns(self) -> Any:
+        return self._transport.call(self._path, self._timeout)["columns"]
+
     def _status(self, sequence: int) -> Any:
         body = {
             "producer": self._id,
@@ -311,3 +324,9 @@ class Producer:
     def _adopt(self, status: Any) -> None:
         self._generation = status["generation"]
         self._incarnation = status["incarnation"]
+
+
+def _count_from_first_row(error: TidewaterError) -> None:
+    """A node counts a bad row within its batch, which may be a later part of the write."""
+    error.message = re.sub(r"(?<=^Row )\d+", lambda row: str(int(row[0]) + error.rows_written), error.message)
+    error.args = (f"{error.code}: {error.message}",)
