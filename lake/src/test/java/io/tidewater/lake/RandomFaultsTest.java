@@ -89,6 +89,7 @@ class RandomFaultsTest {
         cluster.store.pointerFault = () -> FaultyStore.Fault.NONE;
         cluster.store.afterPut = _ -> {};
         cluster.store.beforeGet = _ -> {};
+        cluster.store.beforeLook = _ -> {};
         cluster.store.landLatePuts();
         cluster.publish();
         cluster.awaitDurable();
@@ -110,6 +111,7 @@ class RandomFaultsTest {
         };
         cluster.store.afterPut = flaky;
         cluster.store.beforeGet = flaky;
+        cluster.store.beforeLook = flaky;
     }
 
     private void disturb(int index) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.core.PositionRanges;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a {@link Manifest}, as it travels to the node that commits it. */
@@ -22,6 +23,15 @@ public sealed interface Edit {
     record Admit(long fromVersion) implements Edit {}
 
     record Lose(String key) implements Edit {}
+
+    /** The key of the piece that was uploaded for this edit. */
+    default Optional<String> upload() {
+        return switch (this) {
+            case Append append -> Optional.of(append.piece.key());
+            case Replace replace -> Optional.ofNullable(replace.merged).map(Manifest.Entry::key);
+            case Admit _, Lose _ -> Optional.empty();
+        };
+    }
 
     default Manifest applyTo(Manifest manifest) {
         return switch (this) {

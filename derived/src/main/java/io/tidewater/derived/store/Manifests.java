@@ -175,7 +175,7 @@ public final class Manifests implements AutoCloseable {
                     : current.manifest;
             Manifest edited = base;
             List<Edit> applied = new ArrayList<>();
-            for (Edit edit : edits) {
+            for (Edit edit : backedByStore(edits, deadline)) {
                 Manifest next = edit.applyTo(edited);
                 if (next.version() != edited.version()) {
                     applied.add(edit);
@@ -199,6 +199,18 @@ public final class Manifests implements AutoCloseable {
         }
         throw new TidewaterException(
                 ErrorCode.UNAVAILABLE, "The store did not confirm a change to " + id.manifestKey());
+    }
+
+    /** A piece may have gone to a copy of this store, from another node or before a failover. Its keeper then saves it again. */
+    private List<Edit> backedByStore(List<Edit> edits, Deadline deadline) {
+        List<String> absent = store.absent(
+                edits.stream().flatMap(edit -> edit.upload().stream()).toList(), deadline.remainingMillis());
+        if (!absent.isEmpty()) {
+            LOG.warn("{} lacks the new pieces {}, so they are saved again", store.address(), absent);
+        }
+        return edits.stream()
+                .filter(edit -> edit.upload().filter(absent::contains).isEmpty())
+                .toList();
     }
 
     private Stored read(Deadline deadline) {

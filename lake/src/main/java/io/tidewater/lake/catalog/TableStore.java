@@ -112,10 +112,26 @@ public final class TableStore {
      * have been applied before it, so nothing may be cleaned up. If the call fails, it may yet be applied.
      */
     public Head swap(long tableId, @Nullable Head expected, Pointer next, Deadline deadline) {
+        return swap(tableId, expected, next, List.of(), deadline);
+    }
+
+    /**
+     * The same, for a pointer that leads to new objects. They may have gone to a copy of this store, from another node or before a
+     * failover, so they are looked for before each PUT. There may be thousands, so that time is added to the deadline.
+     *
+     * @throws AbsentObjects if the store lacks some
+     */
+    public Head swap(long tableId, @Nullable Head expected, Pointer next, List<String> newKeys, Deadline deadline) {
         byte[] bytes = next.toBytes();
         for (long patienceMillis = FIRST_PATIENCE_MILLIS;
                 ;
                 patienceMillis = Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS)) {
+            long leftMillis = deadline.remainingMillis();
+            List<String> absent = store.absent(newKeys, leftMillis);
+            if (!absent.isEmpty()) {
+                throw new AbsentObjects(store.address(), absent);
+            }
+            deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(
                     Keys.pointer(tableId),
                     bytes,

@@ -11,6 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to change a table. Each is safe to repeat: a second attempt is refused or changes nothing. */
 public sealed interface Change {
+    /** The keys of the objects that were uploaded for this change. */
+    default List<String> uploads() {
+        return switch (this) {
+            case Append append -> append.file == null ? List.of() : List.of(append.file.key());
+            case Replace replace ->
+                replace.outputs().stream().map(FileEntry::key).toList();
+            case Fold fold ->
+                fold.replacement().stream().map(Root.StateFile::key).toList();
+            case Define _, ProposeFloor _, AdoptFloor _, Expire _, Condemn _, RotateSnapshots _ -> List.of();
+        };
+    }
+
     /** The records of one partition in {@code (from, to]}. */
     record Span(int partition, LogMark from, LogMark to) {
         public static List<Span> of(List<PartitionState> deltas) {

@@ -49,6 +49,7 @@ public final class CommitPlan {
     private final List<Root.StateFile> stateFiles;
     private final List<Root.Floor> floors;
     private final List<byte[]> deltas = new ArrayList<>();
+    private final List<String> uploads = new ArrayList<>();
 
     private TableDefinition table;
     private Root.@Nullable Proposal proposal;
@@ -86,8 +87,16 @@ public final class CommitPlan {
             case Change.Condemn(long belowVersion) -> condemn(belowVersion);
             case Change.RotateSnapshots() -> true;
         };
-        changed |= taken;
+        if (taken) {
+            changed = true;
+            uploads.addAll(change.uploads());
+        }
         return taken;
+    }
+
+    /** The keys of the objects that were uploaded for the changes taken. */
+    public List<String> uploads() {
+        return List.copyOf(uploads);
     }
 
     public boolean hasChanges() {

@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.AbsentObjects;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
@@ -18,19 +19,26 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Commits changes to one table in two round trips: all new objects at once, then the pointer. The conditional PUT alone
- * keeps any number of writers safe; terms only stop a deposed one from competing. One thread uses it.
+ * Commits changes to one table in three round trips: the new metadata, a look for all new objects, and the pointer. The conditional
+ * PUT alone keeps any number of writers safe; terms only stop a deposed one from competing. One thread uses it.
  */
 public final class TableWriter {
     /** For a writer that is not the committer. It leaves the pointer's term as it is. */
     public static final long NO_TERM = -1;
 
+    private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
     private static final long RETRY_MILLIS = 10;
     private static final long RELOCATE_MILLIS = 60_000;
 
@@ -81,28 +89,44 @@ public final class TableWriter {
 
     /** Commits the first version, unless the table has a pointer. */
     public void create(TableDefinition table, Deadline deadline) {
-        if (store.head(tableId, deadline).isEmpty()) {
-            CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
-            plan.offer(new Change.Define(table));
-            write(plan, null, List.of(), deadline);
-        }
+        untilSettled(deadline, _ -> {
+            if (store.head(tableId, deadline).isEmpty()) {
+                CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
+                plan.offer(new Change.Define(table));
+                write(plan, null, List.of(), deadline);
+            }
+            return table;
+        });
     }
 
     /**
-     * Takes the definition too, if it is newer. If this fails, the changes may be committed all the same, now or later.
+     * Takes the definition too, if it is newer, and refuses a change whose uploads the store lacks. If this fails, the changes may be
+     * committed all the same, now or later.
      */
     public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
+        return untilSettled(deadline, absent -> attempt(table, changes, absent, deadline));
+    }
+
+    /** Repeats an attempt until it gives a result. It is told which keys the earlier ones found absent. */
+    private <T> T untilSettled(Deadline deadline, Function<Set<String>, @Nullable T> attempt) {
+        Set<String> absent = new HashSet<>();
         while (true) {
-            Result result = attempt(table, changes, deadline);
-            if (result != null) {
-                return result;
+            try {
+                T result = attempt.apply(absent);
+                if (result != null) {
+                    return result;
+                }
+            } catch (AbsentObjects e) {
+                LOG.warn("{}. They are made again", e.getMessage());
+                absent.addAll(e.keys());
             }
             TableStore.requireTime(tableId, deadline);
         }
     }
 
     /** Null if the table turned out to have moved on. */
-    private @Nullable Result attempt(TableDefinition table, List<Change> changes, Deadline deadline) {
+    private @Nullable Result attempt(
+            TableDefinition table, List<Change> changes, Set<String> absent, Deadline deadline) {
         boolean justRead = lastHead == null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
         long leastRecords = testimony.leastRecords(deadline);
@@ -135,7 +159,9 @@ public final class TableWriter {
         }
         CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
         plan.offer(new Change.Define(table));
-        List<Boolean> taken = changes.stream().map(plan::offer).toList();
+        List<Boolean> taken = changes.stream()
+                .map(change -> change.uploads().stream().noneMatch(absent::contains) && plan.offer(change))
+                .toList();
         if (!plan.hasChanges()) {
             // No PUT will test this writer's view, so only a fresh read can justify a refusal.
             if (!justRead) {
@@ -190,16 +216,22 @@ public final class TableWriter {
                         Deadline.afterMillis(RELOCATE_MILLIS)))
                 .toList();
         CommitPlan plan = new CommitPlan(base.relocated(copies), _ -> List.of(), settings);
-        write(plan, commit.nonce(), head, List.of(), Deadline.afterMillis(RELOCATE_MILLIS));
+        List<String> keys = copies.stream().map(ManifestRef::key).toList();
+        write(plan, commit.nonce(), keys, head, List.of(), Deadline.afterMillis(RELOCATE_MILLIS));
     }
 
     private @Nullable Result write(
             CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
-        return write(plan, ThreadLocalRandom.current().nextLong(), head, taken, deadline);
+        return write(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), head, taken, deadline);
     }
 
     private @Nullable Result write(
-            CommitPlan plan, long nonce, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
+            CommitPlan plan,
+            long nonce,
+            List<String> uploads,
+            TableStore.@Nullable Head head,
+            List<Boolean> taken,
+            Deadline deadline) {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next = plan.prepare(nonce, System.currentTimeMillis(), objects::locationOf);
         Threads.inParallel(next.objects().entrySet(), object -> {
@@ -207,7 +239,9 @@ public final class TableWriter {
             return object.getKey();
         });
         Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
-        TableStore.Head after = store.swap(tableId, head, pointer, deadline);
+        List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
+                .toList();
+        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, deadline);
         if (!after.pointer().equals(pointer)) {
             return null;
         }

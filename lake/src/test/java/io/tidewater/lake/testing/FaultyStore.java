@@ -37,6 +37,9 @@ public class FaultyStore extends MemoryObjectStore {
     /** Runs before a GET. It may block or throw. */
     public volatile Consumer<String> beforeGet = _ -> {};
 
+    /** Runs in place of {@link #beforeGet} before a request that only asks whether a key exists. */
+    public volatile Consumer<String> beforeLook = _ -> {};
+
     /** Runs before the first page of a listing. */
     public volatile Consumer<String> beforeListing = _ -> {};
 
@@ -72,6 +75,18 @@ public class FaultyStore extends MemoryObjectStore {
     public Optional<Versioned> get(String key, Deadline deadline) {
         beforeGet.accept(key);
         return super.get(key, deadline);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length, Deadline deadline) {
+        if (length > 0) {
+            return super.getRange(key, offset, length, deadline);
+        }
+        beforeLook.accept(key);
+        if (super.get(key, deadline).isEmpty()) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "No object " + key);
+        }
+        return new byte[0];
     }
 
     @Override

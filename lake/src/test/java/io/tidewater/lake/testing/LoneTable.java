@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One table in one catalog, with commits made by hand and nothing in the background. */
 public final class LoneTable implements AutoCloseable {
@@ -70,7 +71,11 @@ public final class LoneTable implements AutoCloseable {
                 incarnation);
     }
 
+    /** Files that exist only by name are given an empty object. */
     public TableWriter.Result commit(Change... changes) {
+        List<String> keys =
+                Stream.of(changes).flatMap(change -> change.uploads().stream()).toList();
+        store.absent(keys, 60_000).forEach(key -> store.put(key, new byte[0], LakeCluster.deadline()));
         return writer.commit(table, List.of(changes), LakeCluster.deadline());
     }
 

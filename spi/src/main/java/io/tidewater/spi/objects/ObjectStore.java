@@ -1,10 +1,15 @@
 package io.tidewater.spi.objects;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.task.Threads;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,26 @@ public interface ObjectStore {
 
     /** Fails with NOT_FOUND if there is no such key. */
     byte[] getRange(String key, long offset, int length, Deadline deadline);
+
+    /** Those of the keys that the store says it does not have. Each takes a request, which has this much time. */
+    default List<String> absent(Collection<String> keys, long timeoutMillis) {
+        return Threads.inParallel(keys, key -> has(key, timeoutMillis) ? Stream.<String>empty() : Stream.of(key))
+                .stream()
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    private boolean has(String key, long timeoutMillis) {
+        try {
+            getRange(key, 0, 0, Deadline.afterMillis(timeoutMillis));
+            return true;
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
+    }
 
     /** For keys that are only ever given one content. */
     void put(String key, byte[] bytes, Deadline deadline);

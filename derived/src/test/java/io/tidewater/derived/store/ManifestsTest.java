@@ -1,0 +1,64 @@
+package io.tidewater.derived.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ManifestsTest {
+    private static final StageId STAGE = new StageId(1, 2);
+
+    @TempDir
+    Path directory;
+
+    private final MemoryObjectStore store = new MemoryObjectStore();
+
+    @Test
+    void aPieceThatWentToAnotherStoreIsNotEntered() {
+        Manifest.Entry saved = entry();
+        Manifest.Entry merged = entry();
+        Edit append = new Edit.Append(PositionRanges.of(0, 0, 10), saved, Floors.NO_TIME);
+        Edit replace = new Edit.Replace(List.of(saved.key()), merged, Floors.NO_TIME);
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers(node.context());
+                Manifests manifests = new Manifests(
+                        STAGE,
+                        1,
+                        new Neighbours(node.context(), null, null, null, null, store, null, null, null),
+                        workers,
+                        _ -> {})) {
+            assertThat(commit(manifests, append).keys()).isEmpty();
+            store.put(saved.key(), new byte[1], deadline());
+            assertThat(commit(manifests, append).keys()).containsExactly(saved.key());
+
+            assertThat(commit(manifests, replace).keys()).containsExactly(saved.key());
+            store.put(merged.key(), new byte[1], deadline());
+            assertThat(commit(manifests, replace).keys()).containsExactly(merged.key());
+        }
+    }
+
+    private Manifest commit(Manifests manifests, Edit edit) {
+        deadline().await(manifests.accept(new Manifests.Commit(STAGE, edit, ManifestLog.UNKNOWN)));
+        return Manifest.parse(
+                store.get(STAGE.manifestKey(), deadline()).orElseThrow().bytes());
+    }
+
+    private static Manifest.Entry entry() {
+        return new Manifest.Entry(STAGE.newPieceKey(0), 1, "n1", Bounds.UNKNOWN);
+    }
+
+    private static Deadline deadline() {
+        return Deadline.afterMillis(60_000);
+    }
+}

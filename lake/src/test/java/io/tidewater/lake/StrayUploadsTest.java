@@ -1,0 +1,137 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.testing.FaultyStore;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.LoneTable;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.TableVersion;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An upload is acknowledged by a copy of the store, so the one that takes the commit has never had it. */
+class StrayUploadsTest {
+    @TempDir
+    Path directory;
+
+    private final AtomicBoolean strayed = new AtomicBoolean();
+
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", ".delta", ".list.avro", ".manifest0.avro", ".metadata.json"})
+    void aSealOrItsMetadataIsMadeAgain(String ending) {
+        try (LakeCluster cluster = start(false)) {
+            strayOnce(cluster.store, key -> key.endsWith(ending));
+
+            cluster.writeDurably(1, 5, 6);
+
+            assertWhole(cluster);
+        }
+    }
+
+    @Test
+    void aMergeIsMadeAgain() {
+        try (LakeCluster cluster = start(true)) {
+            strayOnce(cluster.store, key -> key.contains("/data/") && !key.contains("-0-n"));
+
+            cluster.writeDurably(0, 5);
+            cluster.writeDurably(1, 6);
+            await("the files are merged", () -> cluster.currentFiles().size() == 1);
+
+            assertWhole(cluster);
+        }
+    }
+
+    @Test
+    void aCheckpointIsMadeAgain() {
+        try (LakeCluster cluster = start(false)) {
+            strayOnce(cluster.store, Keys::isCheckpoint);
+
+            for (int commit = 0; commit < 64; commit++) {
+                cluster.writeDurably(1, commit);
+            }
+            await(
+                    "there is a checkpoint",
+                    () -> Keys.isCheckpoint(
+                            root(cluster).stateFiles().getFirst().key()));
+
+            assertWhole(cluster);
+        }
+    }
+
+    @Test
+    void aPointerIsNotSentAgainToAStoreThatLacksItsFile() {
+        try (LakeCluster cluster = start(false)) {
+            cluster.store.pointerFault = () -> {
+                List<String> files = cluster.store.keys(Keys.table(Tables.ID) + "data/");
+                if (files.isEmpty() || strayed.getAndSet(true)) {
+                    return FaultyStore.Fault.NONE;
+                }
+                cluster.store.delete(files, deadline());
+                return FaultyStore.Fault.DROP;
+            };
+
+            cluster.writeDurably(1, 5, 6);
+
+            assertWhole(cluster);
+        }
+    }
+
+    @Test
+    void aNewTablesRootIsWrittenAgain() {
+        FaultyStore store = new FaultyStore();
+        strayOnce(store, key -> key.endsWith(".root"));
+        try (LoneTable _ = new LoneTable(Tables.readings(1), store)) {
+            TableStore.Head head = new TableStore(store).requireHead(Tables.ID, deadline());
+
+            assertThat(strayed).isTrue();
+            assertThat(store.keys(""))
+                    .contains(Keys.root(Tables.ID, head.pointer().commit()));
+        }
+    }
+
+    private LakeCluster start(boolean merges) {
+        LakeCluster cluster = new LakeCluster(
+                directory,
+                2,
+                Tables.readings(2),
+                "compaction.enabled",
+                Boolean.toString(merges),
+                "seal.interval",
+                "1h");
+        cluster.sealNow();
+        cluster.awaitDurable();
+        return cluster;
+    }
+
+    private void strayOnce(FaultyStore store, Predicate<String> chosen) {
+        store.afterPut = key -> {
+            if (chosen.test(key) && !strayed.getAndSet(true)) {
+                store.delete(List.of(key), deadline());
+            }
+        };
+    }
+
+    private void assertWhole(LakeCluster cluster) {
+        assertThat(strayed).isTrue();
+        cluster.assertAllDurable();
+    }
+
+    private static Root root(LakeCluster cluster) {
+        try (TableVersion version = cluster.pinCurrent(0)) {
+            return ((PinnedVersion) version).root();
+        }
+    }
+}
