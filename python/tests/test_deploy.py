@@ -2,8 +2,11 @@
 
 import subprocess
 
+import pyarrow.parquet
 import pytest
-from conftest import ROOT, free_ports
+from conftest import ROOT, Cluster, free_ports
+
+from tidewater import Client
 
 NO_CLUSTER_ANSWERS = 3
 
@@ -18,3 +21,22 @@ def test_run_client_takes_any_client_command_as_far_as_the_cluster(command, tmp_
     done = subprocess.run([ROOT / "deploy/run-client", config, *command.split()], capture_output=True, text=True)
 
     assert done.returncode == NO_CLUSTER_ANSWERS, done.stderr
+
+
+def test_copy_files_takes_a_prefix_of_any_characters(tmp_path):
+    cluster = Cluster(tmp_path / ".tidewater")
+    try:
+        cluster.run("up", "--port", str(free_ports()), "--set", 'store.prefix=a b,"c"+%20[1]&')
+        with Client(cluster.urls, timeout=120) as client:
+            client.query("CREATE TABLE t (id BIGINT)")
+            client.query("INSERT INTO t VALUES (7)")
+            client.wait(client.query("SELECT * FROM t").cut, stage="durable")
+        config = tmp_path / "cluster.properties"
+        settings = (cluster.directory / "conf/n1.properties").read_text().replace("\\:", ":")
+        config.write_text(settings + "auth.admin_key=unused\n")
+
+        subprocess.run([ROOT / "deploy/copy-files", config, "t", tmp_path / "files"], check=True)
+    finally:
+        cluster.run("down")
+
+    assert pyarrow.parquet.read_table(tmp_path / "files")["id"].to_pylist() == [7]

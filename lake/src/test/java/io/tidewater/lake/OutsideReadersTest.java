@@ -133,6 +133,18 @@ class OutsideReadersTest {
     }
 
     @Test
+    void backupsWithAShorterRetentionTimeDoNotEndALongLoan() {
+        long day = 24 * 60;
+        Loans loans = Loans.NONE.with(1, 0, day);
+        for (long minute = 15; minute < day; minute += 15) {
+            loans = loans.with(minute, minute, 60);
+        }
+
+        assertThat(loans.running(day, day)).anyMatch(loan -> loan.first() == 1);
+        assertThat(loans.all()).hasSizeLessThan(20);
+    }
+
+    @Test
     void noColumnHasANameThatIcebergReserves() {
         TableDefinition table = Tables.withColumns(
                 Tables.readings(1),

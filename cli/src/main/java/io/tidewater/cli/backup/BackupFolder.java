@@ -1,5 +1,6 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.lake.format.Root;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -125,6 +126,16 @@ record BackupFolder(Path root) {
             throw new IllegalArgumentException("A table has no object named " + key);
         }
         return root.resolve(key);
+    }
+
+    /** Empty if it is missing or damaged. */
+    Optional<Root> rootOf(TableImages.Image image) {
+        String key = Keys.root(image.tableId(), image.pointer().commit());
+        try {
+            return Optional.of(Root.fromBytes(key, Files.readAllBytes(fileOf(key))));
+        } catch (IOException | TidewaterException _) {
+            return Optional.empty();
+        }
     }
 
     /** What is wrong with the copy of an object, by the size and checksums that its writer gave it. */

@@ -1,5 +1,7 @@
 package io.tidewater.cli.backup;
 
+import java.util.ArrayList;
+import io.tidewater.lake.format.Root;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.columns.parquet.Footer;
@@ -65,13 +67,15 @@ public final class Backups implements AutoCloseable {
                 throw new IOException("Another backup is writing to " + directory);
             }
             Map<String, Long> held = new ConcurrentHashMap<>();
+            List<Root> replaced = new ArrayList<>();
             earlierIn(folder).ifPresent(earlier -> {
                 requireOwn(earlier, directory);
                 held.putAll(earlier.checksums());
+                earlier.tables().forEach(table -> folder.rootOf(table).ifPresent(replaced::add));
             });
             for (int pass = 1; ; pass++) {
                 try {
-                    return copy(folder, held);
+                    return copy(folder, held, replaced);
                 } catch (TidewaterException e) {
                     boolean overtaken = e.code() == ErrorCode.NOT_FOUND || TableStore.isMissingFile(e);
                     if (!overtaken || pass == MAX_PASSES) {
@@ -149,9 +153,29 @@ public final class Backups implements AutoCloseable {
         }
     }
 
-    private Summary copy(BackupFolder folder, Map<String, Long> held) throws IOException {
+    /** The earlier backup may be the only place left that has the rows which an old copy of the store lacks. */
+    private void requireNothingLost(Selection selection, List<Root> replaced, Path directory) {
+        Map<Long, TableImages.Image> chosen =
+                selection.images().stream().collect(Collectors.toMap(TableImages.Image::tableId, image -> image));
+        for (Root earlier : replaced) {
+            long tableId = earlier.table().id();
+            TableImages.Image image = chosen.get(tableId);
+            boolean isLost = image != null
+                    ? images.lacksRecordsOf(image, earlier)
+                    : !selection.record().droppedTables().contains(tableId) && !images.isPurged(tableId);
+            if (isLost) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "%s lacks rows of table %s that the backup in %s has, so that is kept. Is the store an old copy? To back it up as it is, name another folder"
+                                .formatted(store.address(), earlier.table().name(), directory));
+            }
+        }
+    }
+
+    private Summary copy(BackupFolder folder, Map<String, Long> held, List<Root> replaced) throws IOException {
         String takenAt = Instant.now().toString();
-        Selection selection = Selection.of(this::record, images::borrow);
+        Selection selection = Selection.of(this::recordOfExistingTables, images::borrow);
+        requireNothingLost(selection, replaced, folder.root());
         List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
         Map<String, Long> checksums = new TreeMap<>();
@@ -189,6 +213,14 @@ public final class Backups implements AutoCloseable {
 
     private ClusterRecord record() {
         return records.find().orElseThrow(() -> new IllegalArgumentException(store.address() + " holds no cluster"));
+    }
+
+    /** A CREATE reaches the record first, and is not acknowledged until its table exists. A cluster can stop in between. */
+    private ClusterRecord recordOfExistingTables() {
+        ClusterRecord record = record();
+        return record.withTables(record.tables().stream()
+                .filter(table -> !record.createdTables().contains(table.id()) || images.exists(table.id()))
+                .toList());
     }
 
     /** All that may be there already is what an earlier try at this restore left. */

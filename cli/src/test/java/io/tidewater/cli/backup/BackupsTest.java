@@ -1,5 +1,13 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.lake.commit.TableImages;
+import java.util.function.Consumer;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,6 +112,59 @@ class BackupsTest {
         assertThatThrownBy(() -> take("second")).hasMessageContaining("holds another cluster's backup");
 
         assertThat(index).hasBinaryContent(before);
+    }
+
+    @Test
+    void aStoreThatLacksRowsOfTheEarlierBackupDoesNotReplaceIt() throws IOException {
+        restore("first");
+        take("first");
+        byte[] before = Files.readAllBytes(index);
+        TableDefinition table = new BackupFolder(folder).index().orElseThrow().cluster().tables().getFirst();
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            client.store().delete(List.of(Keys.pointer(table.id())), Deadline.afterMillis(60_000));
+            Root empty = Root.beforeFirst(table).reissued(new CommitId(1, 1), List.of());
+            client.store().put(Keys.root(table.id(), new CommitId(1, 1)), empty.toBytes(), Deadline.afterMillis(60_000));
+            new TableImages(client.store(), settings("first"))
+                    .install(new TableImages.Image(table.id(), Pointer.to(new CommitId(1, 1), 1, 0, "")), 1);
+        }
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table " + table.name());
+
+        assertThat(index).hasBinaryContent(before);
+        restore("second");
+    }
+
+    @Test
+    void aTableLeavesTheBackupOnlyIfItHasBeenPurged() throws IOException {
+        restore("first");
+        take("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            long tableId = new RecordStore(client.store()).find().orElseThrow().tables().getFirst().id();
+            editRecord(client, record -> record.putArray("tables"));
+            assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table");
+
+            new TableStore(client.store()).bury(tableId, Deadline.afterMillis(60_000));
+        }
+
+        take("first");
+
+        assertThat(new BackupFolder(folder).index().orElseThrow().tables()).isEmpty();
+    }
+
+    @Test
+    void aCreateThatTheClusterDidNotFinishIsLeftOut() throws IOException {
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            editRecord(client, record -> {
+                ObjectNode first = (ObjectNode) record.get("tables").get(0);
+                record.withArray("tables").add(first.deepCopy().put("id", 77).put("name", "unfinished"));
+                record.putArray("createdTables").add(77).add(first.get("id"));
+            });
+        }
+
+        take("first");
+
+        assertThat(restore("second").tables()).isEqualTo(1);
     }
 
     @Test
@@ -215,6 +276,15 @@ class BackupsTest {
                 index, Files.readString(index, ISO_8859_1).replace("\"fieldId\":4", "\"fieldId\":5"), ISO_8859_1);
 
         assertThatThrownBy(() -> restore("first")).hasMessageContaining("backup.json is damaged");
+    }
+
+    private static void editRecord(StoreClient client, Consumer<ObjectNode> edit) throws IOException {
+        Deadline deadline = Deadline.afterMillis(60_000);
+        String key = "cluster/record.json";
+        ObjectMapper json = new ObjectMapper();
+        ObjectNode record = (ObjectNode) json.readTree(client.store().get(key, deadline).orElseThrow().bytes());
+        edit.accept(record);
+        client.store().put(key, json.writeValueAsBytes(record.without("crc32c")), deadline);
     }
 
     private String keyEndingIn(String suffix) throws IOException {

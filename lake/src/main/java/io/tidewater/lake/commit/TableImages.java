@@ -63,6 +63,22 @@ public final class TableImages {
         return new Image(tableId, pointer);
     }
 
+    /** Whether the table has had a first version, and so can be borrowed. */
+    public boolean exists(long tableId) {
+        return store.head(tableId, soon()).isPresent();
+    }
+
+    public boolean isPurged(long tableId) {
+        return store.isBuried(tableId, soon());
+    }
+
+    /** Commits only add records, so a version that lacks some of an earlier one's is from an old copy of the store. */
+    public boolean lacksRecordsOf(Image image, Root earlier) {
+        long[] records = store.root(image.tableId(), image.pointer().commit(), soon()).recordNumbers();
+        return IntStream.range(0, records.length)
+                .anyMatch(partition -> records[partition] < earlier.recordNumbers()[partition]);
+    }
+
     /** Reads a local copy of an object, and fails unless it is as its writer made it. */
     public interface Check {
         void requireIntact(Path copy) throws IOException;

@@ -17,10 +17,17 @@ public record Loans(List<Loan> all) {
     private static final int WINDOWS_PER_RETENTION = 4;
 
     /** The list is cut by length and not by time, so that a node whose clock is wrong cannot end others' loans. */
-    private static final int MAX_LOANS = 16;
+    private static final int MAX_LOANS = 64;
 
-    /** The versions from {@code first} to {@code last}, inclusive, lent in the window that began at this time. */
-    public record Loan(long first, long last, long sinceMillis) {
+    /** A backup may have a shorter retention time than the cluster, and its many windows must not push out a long loan. */
+    private static final int MAX_OF_ONE_RETENTION = 16;
+
+    /**
+     * The versions from {@code first} to {@code last}, inclusive, lent in the window that began at this time.
+     *
+     * @param retentionMillis its lender's, or 0 before release 0.4.0
+     */
+    public record Loan(long first, long last, long sinceMillis, long retentionMillis) {
         private boolean isWithin(long millis, long nowMillis) {
             return Math.abs(nowMillis - sinceMillis) < millis;
         }
@@ -39,14 +46,18 @@ public record Loans(List<Loan> all) {
         List<Loan> next = new ArrayList<>(all);
         for (int index = next.size() - 1; index >= 0; index--) {
             Loan loan = next.get(index);
-            if (loan.isWithin(windowMillis(retentionMillis), nowMillis)) {
+            if (loan.retentionMillis() == retentionMillis && loan.isWithin(windowMillis(retentionMillis), nowMillis)) {
                 next.set(
                         index,
-                        new Loan(Math.min(loan.first(), version), Math.max(loan.last(), version), loan.sinceMillis()));
+                        new Loan(Math.min(loan.first(), version), Math.max(loan.last(), version), loan.sinceMillis(), retentionMillis));
                 return new Loans(next);
             }
         }
-        next.add(new Loan(version, version, nowMillis));
+        List<Loan> alike = all.stream().filter(loan -> loan.retentionMillis() == retentionMillis).toList();
+        if (alike.size() >= MAX_OF_ONE_RETENTION) {
+            next.remove(alike.getFirst());
+        }
+        next.add(new Loan(version, version, nowMillis, retentionMillis));
         return new Loans(List.copyOf(next.subList(Math.max(0, next.size() - MAX_LOANS), next.size())));
     }
 

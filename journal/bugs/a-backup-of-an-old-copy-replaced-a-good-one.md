@@ -1,0 +1,16 @@
+# A backup of an old copy of the store replaced a good one
+
+**Found by** an independent tester (a model), on the fixes for a store that goes back.
+
+**How it showed.** The store went back to an old copy, and the usual job ran `backup` on its usual folder. It succeeded, and deleted the only copy of 40 of 50 durable rows.
+
+**Cause.** The earlier backup was compared with the store only by the cluster's ID, which an old copy has too.
+
+**Fix.** Before it fetches anything, `backup` compares each table with the earlier backup. It fails if a partition has fewer records, or if the table is gone without having been purged.
+Comparing version numbers was rejected, since a copy that lacks only a merge has lost nothing.
+
+**Cost.** One more GET for each table. After a deliberate restore from an old copy, backups need another folder.
+
+**What is left.** A cluster that was restored from an old copy adds records of its own. Once each partition has as many as the backup, it replaces that.
+
+**Tests.** `BackupsTest.aStoreThatLacksRowsOfTheEarlierBackupDoesNotReplaceIt` and `aTableLeavesTheBackupOnlyIfItHasBeenPurged`.
