@@ -432,8 +432,9 @@ class IdentityTest extends ClusterFixture {
 
     private ObjectNode record() {
         try {
-            return (ObjectNode) new ObjectMapper()
+            ObjectNode record = (ObjectNode) new ObjectMapper()
                     .readTree(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+            return record.without("crc32c");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -8,6 +8,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.cuts.route.Round;
@@ -186,6 +187,10 @@ final class CutChooser {
                     if (!missing.isEmpty()) {
                         throw router.unreachable(definition.id(), missing);
                     }
+                    // Checked only now: a cut of another restore has its own schema, and must hear of its lost rows.
+                    if (named != null) {
+                        Schema _ = definition.schema(named.schemaVersion());
+                    }
                     return starts.asRows(lower.stream().filter(isBeyond).toList(), after);
                 })
                 .thenCompose(rows -> {
@@ -235,11 +240,6 @@ final class CutChooser {
         } else if (joined.floors().all().size() > Floors.MAX_COUNT) {
             throw new TidewaterException(
                     ErrorCode.INVALID_TOKEN, "The 'at' tokens name more retention floors than a table can have");
-        } else if (joined.schemaVersion() < 1
-                || joined.schemaVersion() > table.schema().version()) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_TOKEN,
-                    "The token names a schema that table %s has not had".formatted(table.name()));
         }
         return joined;
     }

@@ -186,6 +186,22 @@ class CutChooserTest {
         }
     }
 
+    @Test
+    void aCutOfAnotherRestoreIsLostWhateverItsSchema(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of())) {
+            var lost = new TidewaterException(ErrorCode.POSITION_LOST, "Lost");
+            stale.context()
+                    .peers()
+                    .fanout()
+                    .serve(StageProtocol.CUT, (_, _, _) -> CompletableFuture.failedFuture(lost));
+            Cut empty = new Cut(1, new long[2], 900, Floors.NONE);
+            Cut later = empty.withPositions(new long[] {Position.of(900, 1), 0});
+
+            assertThatThrownBy(() -> at(stale, Token.of(List.of(later)))).hasMessageContaining("Lost");
+            assertThatThrownBy(() -> at(stale, Token.of(List.of(empty)))).hasMessageContaining("has not had");
+        }
+    }
+
     private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
         return chooserOn(node, refreshed)
                 .latest(table, memory, List.of(), false, Deadline.afterMillis(3_600_000))

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
+import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FakeCluster;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
@@ -45,6 +47,23 @@ class DamagedTableTest {
                             .pointer()
                             .dropped())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void noFlippedBitGivesAnotherPointer() {
+        FaultyStore store = new FaultyStore();
+        Pointer written = Pointer.to(new CommitId(42, 7), 1, 3, "s3://memory/metadata.json");
+        byte[] whole = written.toBytes();
+
+        for (int bit = 0; bit < 8 * whole.length; bit++) {
+            byte[] damaged = whole.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            store.put(Keys.pointer(Tables.ID), damaged, deadline());
+            assertThat(new TableStore(store)
+                            .readablePointer(Tables.ID, deadline())
+                            .orElse(written))
+                    .isEqualTo(written);
         }
     }
 

@@ -1,29 +1,25 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.lake.format.Root;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.store.ClusterRecord;
-import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.JsonSeal;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,11 +35,6 @@ record BackupFolder(Path root) {
 
     /** Releases before 0.4.0 wrote it. Its index has no checksum. */
     private static final int UNCHECKED_FORMAT = 1;
-
-    /** How the index starts: with the CRC-32C of all bytes after this. */
-    private static final String SEAL = "{\"crc32c\":\"%08x\",";
-
-    private static final int SEAL_BYTES = SEAL.formatted(0).length();
 
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final int RANGE_BYTES = 8 << 20;
@@ -87,7 +78,7 @@ record BackupFolder(Path root) {
         byte[] bytes = Files.readAllBytes(indexFile());
         try {
             int format = JSON.readTree(bytes).path("format").asInt();
-            if (format != UNCHECKED_FORMAT && !Arrays.equals(bytes, sealed(bytes, SEAL_BYTES))) {
+            if (format != UNCHECKED_FORMAT && !JsonSeal.holds(bytes)) {
                 throw damagedIndex("its checksum does not match");
             }
             if (format > FORMAT) {
@@ -110,7 +101,7 @@ record BackupFolder(Path root) {
                 sync(folder);
             }
         }
-        write(indexFile(), out -> out.write(sealed(JSON.writeValueAsBytes(index), "{".length())));
+        write(indexFile(), out -> out.write(JsonSeal.add(JSON.writeValueAsBytes(index))));
         sync(root);
         try (Stream<Path> paths = Files.walk(Files.createDirectories(root.resolve("tables")))) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
@@ -174,15 +165,6 @@ record BackupFolder(Path root) {
             throw new UncheckedIOException(e);
         }
         return checksum.getValue();
-    }
-
-    /** A JSON object with a seal in place of its first bytes. */
-    private static byte[] sealed(byte[] json, int replacedBytes) {
-        byte[] rest = Arrays.copyOfRange(json, Math.min(replacedBytes, json.length), json.length);
-        return ByteBuffer.allocate(SEAL_BYTES + rest.length)
-                .put(SEAL.formatted(Checksums.crc32c(rest)).getBytes(US_ASCII))
-                .put(rest)
-                .array();
     }
 
     private Path indexFile() {

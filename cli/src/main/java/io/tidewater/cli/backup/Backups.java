@@ -1,7 +1,5 @@
 package io.tidewater.cli.backup;
 
-import java.util.ArrayList;
-import io.tidewater.lake.format.Root;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.columns.parquet.Footer;
@@ -13,6 +11,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Damage;
+import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
@@ -25,6 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

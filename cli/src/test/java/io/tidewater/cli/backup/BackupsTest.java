@@ -1,27 +1,26 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.lake.format.Keys;
-import io.tidewater.lake.format.CommitId;
-import io.tidewater.lake.format.Root;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.lake.commit.TableImages;
-import java.util.function.Consumer;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.TableImages;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,11 +119,17 @@ class BackupsTest {
         restore("first");
         take("first");
         byte[] before = Files.readAllBytes(index);
-        TableDefinition table = new BackupFolder(folder).index().orElseThrow().cluster().tables().getFirst();
+        TableDefinition table = new BackupFolder(folder)
+                .index()
+                .orElseThrow()
+                .cluster()
+                .tables()
+                .getFirst();
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
             client.store().delete(List.of(Keys.pointer(table.id())), Deadline.afterMillis(60_000));
             Root empty = Root.beforeFirst(table).reissued(new CommitId(1, 1), List.of());
-            client.store().put(Keys.root(table.id(), new CommitId(1, 1)), empty.toBytes(), Deadline.afterMillis(60_000));
+            client.store()
+                    .put(Keys.root(table.id(), new CommitId(1, 1)), empty.toBytes(), Deadline.afterMillis(60_000));
             new TableImages(client.store(), settings("first"))
                     .install(new TableImages.Image(table.id(), Pointer.to(new CommitId(1, 1), 1, 0, "")), 1);
         }
@@ -139,7 +145,12 @@ class BackupsTest {
         restore("first");
         take("first");
         try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
-            long tableId = new RecordStore(client.store()).find().orElseThrow().tables().getFirst().id();
+            long tableId = new RecordStore(client.store())
+                    .find()
+                    .orElseThrow()
+                    .tables()
+                    .getFirst()
+                    .id();
             editRecord(client, record -> record.putArray("tables"));
             assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table");
 
@@ -282,7 +293,8 @@ class BackupsTest {
         Deadline deadline = Deadline.afterMillis(60_000);
         String key = "cluster/record.json";
         ObjectMapper json = new ObjectMapper();
-        ObjectNode record = (ObjectNode) json.readTree(client.store().get(key, deadline).orElseThrow().bytes());
+        ObjectNode record = (ObjectNode)
+                json.readTree(client.store().get(key, deadline).orElseThrow().bytes());
         edit.accept(record);
         client.store().put(key, json.writeValueAsBytes(record.without("crc32c")), deadline);
     }

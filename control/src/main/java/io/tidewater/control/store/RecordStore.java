@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.JsonSeal;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.objects.ObjectStore;
@@ -79,7 +80,7 @@ public final class RecordStore {
     Stored replace(Stored current, ClusterRecord next) {
         byte[] bytes;
         try {
-            bytes = JSON.writeValueAsBytes(next);
+            bytes = JsonSeal.add(JSON.writeValueAsBytes(next));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -98,6 +99,7 @@ public final class RecordStore {
 
     private ClusterRecord parse(byte[] bytes) {
         try {
+            JsonSeal.checkIfPresent(bytes);
             JsonNode tree = JSON.readTree(bytes);
             int format = tree.path("formatVersion").asInt();
             if (format < 1 || format > ClusterRecord.FORMAT_VERSION) {

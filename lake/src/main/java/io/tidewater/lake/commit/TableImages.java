@@ -74,7 +74,8 @@ public final class TableImages {
 
     /** Commits only add records, so a version that lacks some of an earlier one's is from an old copy of the store. */
     public boolean lacksRecordsOf(Image image, Root earlier) {
-        long[] records = store.root(image.tableId(), image.pointer().commit(), soon()).recordNumbers();
+        long[] records =
+                store.root(image.tableId(), image.pointer().commit(), soon()).recordNumbers();
         return IntStream.range(0, records.length)
                 .anyMatch(partition -> records[partition] < earlier.recordNumbers()[partition]);
     }

@@ -49,11 +49,17 @@ public record Loans(List<Loan> all) {
             if (loan.retentionMillis() == retentionMillis && loan.isWithin(windowMillis(retentionMillis), nowMillis)) {
                 next.set(
                         index,
-                        new Loan(Math.min(loan.first(), version), Math.max(loan.last(), version), loan.sinceMillis(), retentionMillis));
+                        new Loan(
+                                Math.min(loan.first(), version),
+                                Math.max(loan.last(), version),
+                                loan.sinceMillis(),
+                                retentionMillis));
                 return new Loans(next);
             }
         }
-        List<Loan> alike = all.stream().filter(loan -> loan.retentionMillis() == retentionMillis).toList();
+        List<Loan> alike = all.stream()
+                .filter(loan -> loan.retentionMillis() == retentionMillis)
+                .toList();
         if (alike.size() >= MAX_OF_ONE_RETENTION) {
             next.remove(alike.getFirst());
         }

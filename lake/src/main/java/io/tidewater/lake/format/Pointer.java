@@ -3,6 +3,7 @@ package io.tidewater.lake.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.core.JsonSeal;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ public record Pointer(
 
     public static Pointer fromBytes(byte[] bytes) {
         try {
+            JsonSeal.checkIfPresent(bytes);
             Pointer pointer = JSON.readValue(bytes, Pointer.class);
             if (pointer.format != FORMAT) {
                 throw new IOException("This release cannot read a table pointer of format " + pointer.format);
@@ -39,7 +41,7 @@ public record Pointer(
     }
 
     public byte[] toBytes() {
-        return JSON.valueToTree(this).toString().getBytes(UTF_8);
+        return JsonSeal.add(JSON.valueToTree(this).toString().getBytes(UTF_8));
     }
 
     public Pointer inIncarnation(long newer) {
