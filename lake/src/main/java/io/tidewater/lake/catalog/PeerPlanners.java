@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class PeerPlanners implements Planners {
     private static final long TIMEOUT_MILLIS = 5_000;
 
+    /** A read goes on after its asker has given up, so that the next finds the manifest in the cache. */
+    private static final long READ_MILLIS = 60_000;
+
     /** A parsed manifest takes up to about 10 MB. */
     private static final int MAX_MANIFESTS_AT_ONCE = 12;
 
@@ -55,7 +58,7 @@ public final class PeerPlanners implements Planners {
                         new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another manifest"));
             }
             pruned.increment();
-            return threads.supply(() -> new Answer(catalog.prune(question, Deadline.afterMillis(TIMEOUT_MILLIS))))
+            return threads.supply(() -> new Answer(catalog.prune(question, Deadline.afterMillis(READ_MILLIS))))
                     .whenComplete((_, _) -> room.release());
         });
     }

@@ -2,7 +2,6 @@ package io.tidewater.lake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -33,21 +32,6 @@ class SpreadPlanningTest {
         }
     }
 
-    /** One plan cannot make a node busy, so a living one is stood in for only after 5 s, as on a starved machine. */
-    private static int planAndCountStandIns(LakeCluster cluster, int node, List<String> expected) {
-        TableVersion pinned = cluster.pinCurrent(node);
-        Deadline patience = Deadline.afterMillis(4_900);
-        List<String> planned = plan(pinned);
-        boolean mayHaveTimedOut = patience.hasPassed();
-
-        assertThat(planned).isEqualTo(expected);
-        int stoodIn = (int) cluster.node(node).metric("lake_unanswered_prunes_total");
-        if (!mayHaveTimedOut) {
-            assertThat(stoodIn).isZero();
-        }
-        return stoodIn;
-    }
-
     private static LoneTable onceSettled(LakeCluster cluster) {
         cluster.awaitDurable();
         // The made-up files are in no log.
@@ -65,9 +49,12 @@ class SpreadPlanningTest {
 
             Queue<String> reads = new ConcurrentLinkedQueue<>();
             cluster.store.beforeGet = reads::add;
-            int stoodIn = planAndCountStandIns(cluster, 0, expected) + planAndCountStandIns(cluster, 1, expected);
-            assertThat(stoodIn).isLessThan(2 * (DAYS - 2));
-            assertThat(reads).filteredOn(key -> key.endsWith(".avro")).hasSizeBetween(DAYS - 2, DAYS - 2 + stoodIn);
+            for (int node = 0; node < 2; node++) {
+                assertThat(plan(cluster.pinCurrent(node))).isEqualTo(expected);
+                assertThat(cluster.node(node).metric("lake_unanswered_prunes_total"))
+                        .isZero();
+            }
+            assertThat(reads).filteredOn(key -> key.endsWith(".avro")).hasSize(DAYS - 2);
 
             // The others have not heard of it.
             cluster.kill(2);

@@ -105,7 +105,8 @@ public final class LakeCluster implements AutoCloseable {
         FakeCluster cluster = new FakeCluster(next -> alterThrough(node(index), next));
         FakeLeader leader = new FakeLeader(log);
         FakeFiles files = new FakeFiles(directory, store);
-        LakePart lake = LakePart.start(host.context(), cluster, store, files, leader, leader, files);
+        LakePart lake =
+                LakePart.start(PatientPlanners.of(host.context()), cluster, store, files, leader, leader, files);
         nodes.put(index, new Node(host, cluster, leader, files, lake));
         setState(index, Member.State.UP);
         LoopbackNode.introduce(nodes().stream().map(Node::host).toList());

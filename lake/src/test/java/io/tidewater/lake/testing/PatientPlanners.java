@@ -1,0 +1,41 @@
+package io.tidewater.lake.testing;
+
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+
+/** Has a node wait long for another to prune a manifest, so that who reads it does not depend on the machine's speed. */
+final class PatientPlanners {
+    private static final long TIMEOUT_MILLIS = 60_000;
+
+    private PatientPlanners() {}
+
+    static NodeContext of(NodeContext node) {
+        InvocationHandler patient = (_, called, arguments) -> {
+            if (called.getName().equals("call")
+                    && arguments[1] instanceof Method<?, ?> method
+                    && method.name().equals("lake.prune")) {
+                arguments[3] = TIMEOUT_MILLIS;
+            }
+            try {
+                return called.invoke(node.peers(), arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        };
+        return new NodeContext(
+                node.nodeId(),
+                node.runId(),
+                node.directory(),
+                node.cores(),
+                node.memoryBytes(),
+                node.settings(),
+                node.metrics(),
+                (Peers) Proxy.newProxyInstance(Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, patient),
+                node.background(),
+                node.memory());
+    }
+}
