@@ -9,7 +9,9 @@
 **Fix.** A file has `_x2E` for each dot. Readers of the table go by field ID. Names in a file are also made unique, which mends a lead of the same
 report: a user's column called `_tidewater_dropped_3` could clash with a dropped one, and got no bounds.
 
-**Cost.** Files of earlier releases keep the dot until they are merged, and pyiceberg still fails on those. They are not searched for.
+**Cost.** Files of earlier releases keep the dot until they are merged, and pyiceberg still fails on those. The failure is loud.
+
+**What is left to try.** Nothing in the table's metadata helps, since pyiceberg finds the column by its field ID and then names it to Arrow as the file does. Only rewriting those files would, and the catalog does not record which release wrote a file, so each footer of such a table would have to be read. That has not been built.
 
 **Tests.** `TableFilesTest.namesInAFileHaveNoDotAndAreUnique`.
 

@@ -318,6 +318,15 @@ class ParameterValuesTest {
     }
 
     @Test
+    void aNullArrayIsEmptyWhateverTheOtherParametersAre() {
+        for (Object other : List.of(1, List.of(1))) {
+            Map<String, Object> request =
+                    Map.of("sql", "SELECT 1 <> ALL($1) AND $2 IS NOT NULL", "params", Arrays.asList(null, other));
+            assertThat(cluster.post(0, "/v1/sql", request).ok().get("rows")).hasToString("[[true]]");
+        }
+    }
+
+    @Test
     void anArrayAfterInActsAsAList() {
         Map.of("wh NOT IN $1", "[[1]]", "wh IN $1", "[[0]]", "wh <> ALL($1)", "[[0]]", "7 IN $1[2:]", "[[1]]")
                 .forEach((condition, count) -> {

@@ -169,6 +169,28 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
+    void anUntypedParameterIsBytesWhereverItMeetsABlob() throws SQLException {
+        run("CREATE TABLE loose (b BLOB, s TEXT)");
+        withText("INSERT INTO loose SELECT * FROM (VALUES (?, $1))", "\\x0102");
+        withText("INSERT INTO loose SELECT coalesce(?, NULL), $1", "\\x0102");
+        assertThat(withText("SELECT hex(b), s, count(*) FROM loose WHERE (b, 1) = (?, 1) GROUP BY ALL", "\\x0102"))
+                .containsExactly("0102|\\x0102|2");
+    }
+
+    @Test
+    void anArrayThatADriverWritesIntoTheStatementNeedsNoCast() throws SQLException {
+        try (Connection simple = open(2, "preferQueryMode=simple");
+                PreparedStatement select =
+                        simple.prepareStatement("SELECT 10 = ANY(?), 'a,''b' = ANY(?), 1 <> ALL(?), 1 <> ALL(?)")) {
+            select.setObject(1, new int[] {3, 10});
+            select.setObject(2, new String[] {"x", "a,'b"});
+            select.setObject(3, new long[] {});
+            select.setObject(4, new Integer[] {2, null});
+            assertThat(rows(select.executeQuery())).containsExactly("t|t|t|null");
+        }
+    }
+
+    @Test
     void anIntervalHasPostgresText() throws SQLException {
         assertThat(run("SELECT INTERVAL '14 months 20 days'")).containsExactly("1 year 2 mons 20 days");
     }
@@ -221,6 +243,10 @@ class PostgresCastsTest extends PostgresFixture {
             (tz, 1) = (?, 1)                    | 2027-07-05 00:00:00-10
             (ts, 1) = (?, 1)                    | 2027-07-05 14:00:00 CEST
             (day, 1) = (?, 1)                   | 2027-07-05 +02
+            tz = (SELECT ?) AND tz IN (VALUES ($1)) AND tz = greatest($1, $1) | 2027-07-05 12:00:00+02
+            ts = (SELECT ?) AND ts IN (VALUES ($1)) AND ts = greatest($1, $1) | 2027-07-05 14:00:00+02
+            EXISTS (FROM moments m JOIN (SELECT ? AS lo) ON m.ts = lo) | 2027-07-05 14:00:00+02
+            ? IS NULL OR ts = $1                | 2027-07-05 02:00:00 PM
             tz - ? = INTERVAL 1 HOUR            | 2027-07-05 11:00:00+02
             ts - ? = INTERVAL 3 HOUR            | 2027-07-05 11:00:00 CEST
             """)
@@ -269,6 +295,15 @@ class PostgresCastsTest extends PostgresFixture {
     @Test
     void expectedFailureOfPmInTextThatIsCastAgain() throws SQLException {
         assertThat(run("SELECT '02:00:00 PM'::TEXT::TIME")).containsExactly("02:00:00");
+    }
+
+    /** A known issue: these are DuckDB's answers. PostgreSQL gives 1.23456, 10 and true. */
+    @Test
+    void expectedFailureOfValuesThatOnlyDuckDbGivesAType() throws SQLException {
+        assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
+        assertThat(run("SELECT max(n) FROM (SELECT 10 AS n UNION SELECT '9')")).containsExactly("9");
+        assertThat(run("SELECT (TIMESTAMPTZ '2027-07-05 10:00', 1) = ('2027-07-05 12:00:00+02', 1)"))
+                .containsExactly("f");
     }
 
     private void createMoments() throws SQLException {

@@ -166,7 +166,7 @@ public final class SqlEndpoint {
         try {
             return Unrolled.isFlat(List.of(), params)
                     ? new Unrolled(sql, List.of(), params, Set.of())
-                    : Unrolled.of(sql, List.of(), params);
+                    : Unrolled.ofArraysOnly(sql, params);
         } catch (PostgresException e) {
             throw new TidewaterException(ErrorCode.INVALID_SQL, e.text(), e);
         }

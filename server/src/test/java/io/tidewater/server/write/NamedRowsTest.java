@@ -74,7 +74,7 @@ class NamedRowsTest {
                 ColumnType.BOOLEAN, List.of(true, false));
         for (ColumnType type : samples.keySet()) {
             List<Column> columns = List.of(new Column(FIELD, "a", type, true));
-            List<Schema> schemas = IntStream.of(1, 2, 256, 32_000_000)
+            List<Schema> schemas = IntStream.of(1, 2, 255, 256, 257, 32_000_000)
                     .mapToObj(version -> new Schema(version, columns, FIELD))
                     .toList();
             List<Object> values = samples.getOrDefault(type, List.of());

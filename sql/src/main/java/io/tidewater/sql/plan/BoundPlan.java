@@ -192,7 +192,9 @@ final class BoundPlan {
         for (JsonNode condition : node.path("conditions")) {
             JsonNode first = condition.path("left");
             if (condition.has("right")) {
-                compare(typeOf(first), List.of(expression(first, left), expression(condition.path("right"), right)));
+                List<Flow> sides = List.of(expression(first, left), expression(condition.path("right"), right));
+                noteLocalTimes(List.of(first, condition.path("right")), sides);
+                compare(typeOf(first), sides);
             } else {
                 visit(first, both);
             }
@@ -259,9 +261,7 @@ final class BoundPlan {
                 .filter(entry -> !List.of("child", "children", "function_data").contains(entry.getKey()))
                 .forEach(entry -> visit(entry.getValue(), input));
         String type = node.path("type").asText();
-        if (operands.stream().anyMatch(this::isMadeInstant)) {
-            besideLocalTimes.addAll(Flow.anyOf(flows).flat().origins());
-        }
+        noteLocalTimes(operands, flows);
         String name = node.has("qname") ? nameOf(node) : type;
         if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
             compare(typeOf(operands.getFirst()), flows);
@@ -300,6 +300,12 @@ final class BoundPlan {
         }
         read(operands, flows);
         return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
+    }
+
+    private void noteLocalTimes(List<JsonNode> operands, List<Flow> flows) {
+        if (operands.stream().anyMatch(this::isMadeInstant)) {
+            besideLocalTimes.addAll(Flow.anyOf(flows).flat().origins());
+        }
     }
 
     private boolean isMadeInstant(JsonNode operand) {

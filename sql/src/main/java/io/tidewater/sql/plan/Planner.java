@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.sql.BytesText;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
@@ -133,7 +134,8 @@ public final class Planner {
             List<String> targets,
             Deadline deadline) {
         List<@Nullable Object> given = new ArrayList<>(values);
-        texts.forEach(text -> given.add(new TextParameters.BareText(text)));
+        texts.forEach(
+                text -> given.add(text.startsWith("\\x") ? new BytesText(text) : new TextParameters.BareText(text)));
         TextUses uses = new TextUses(
                 statement.query(),
                 given,

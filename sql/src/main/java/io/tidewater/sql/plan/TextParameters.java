@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.spi.sql.BytesText;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Destination.How;
@@ -38,7 +39,7 @@ public final class TextParameters {
         BYTES
     }
 
-    /** A literal that means other bytes, or another time, than DuckDB would make of it. */
+    /** A literal that means another time than DuckDB would make of it. */
     record BareText(String given) {}
 
     /** What stands in the place of a use. */
@@ -114,7 +115,8 @@ public final class TextParameters {
     /** Null for a value that DuckDB cannot misread. */
     static @Nullable Kind kindOf(@Nullable Object value, boolean hasDates) {
         return switch (value) {
-            case BareText(String text) -> text.startsWith("\\x") ? Kind.BYTES : Kind.BARE_WORDED;
+            case BytesText _ -> Kind.BYTES;
+            case BareText _ -> Kind.BARE_WORDED;
             case WordedText(String given, String meant) -> given.equals(meant) ? Kind.ZONED : Kind.WORDED;
             case TimeText time ->
                 PAST_MIDNIGHT.matcher(time.given()).matches() ? Kind.TIME_WITH_OFFSET : Kind.MIDNIGHT_WITH_OFFSET;
@@ -292,6 +294,9 @@ public final class TextParameters {
 
     /** The text as a value of the type that keeps all of it. */
     static Expr typed(Object value, Kind kind) {
+        if (value instanceof BytesText(String given)) {
+            return Expr.Call.of("from_hex", Expr.Literal.of(given.substring(2)));
+        }
         if (value instanceof BareText(String given)) {
             return Expr.Cast.of(Expr.Literal.of(given), widestType(kind));
         }

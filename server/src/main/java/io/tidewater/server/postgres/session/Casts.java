@@ -49,7 +49,6 @@ final class Casts {
     private static final List<String> TIME_TYPES =
             List.of("date", "time", "timetz", "timestamp", "timestamptz", "datetime", "zone");
 
-    private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(?:u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|.)");
 
     /**
@@ -108,6 +107,34 @@ final class Casts {
         return followsType ? new Cast(at - 1, at, lexemes.get(at - 1).value(), false, "") : null;
     }
 
+    /** Lexemes from {@code first} to {@code last}, and what stands for them. */
+    record Span(int first, int last, String sql) {}
+
+    /** Null unless the lexeme is an array's text without a cast, as in <code>= ANY('{1,2}')</code>. In a list, each element has the other side's type. */
+    static @Nullable Span membership(List<Lexeme> lexemes, int at) {
+        if (lexemes.get(at).kind() != Lexeme.Kind.STRING
+                || !lexemes.get(at).value().startsWith("{")) {
+            return null;
+        }
+        int depth = 0;
+        while (is(lexemes, at - depth - 1, "(") && is(lexemes, at + depth + 1, ")")) {
+            depth++;
+        }
+        int word = at - depth - 1;
+        boolean any = is(lexemes, word, "any") && is(lexemes, word - 1, "=");
+        boolean none = is(lexemes, word, "all") && (is(lexemes, word - 1, "<>") || is(lexemes, word - 1, "!="));
+        if (depth == 0 || !(any || none)) {
+            return null;
+        }
+        String elements = Parameters.elementsOf(lexemes.get(at).value()).stream()
+                .map(element -> element == null ? "NULL" : Lexer.quote(element.toString()))
+                .collect(Collectors.joining(", "));
+        return new Span(
+                word - 1,
+                at + depth,
+                "%s (%s)".formatted(any ? "IN" : "NOT IN", elements.isEmpty() ? "SELECT NULL WHERE false" : elements));
+    }
+
     /** False for the parenthesis of a function or a list. */
     private static boolean startsOperand(List<Lexeme> lexemes, int open) {
         return open > 0
@@ -142,8 +169,7 @@ final class Casts {
     }
 
     static boolean isHex(Lexeme lexeme) {
-        return lexeme.kind() == Lexeme.Kind.STRING
-                && HEX_BYTES.matcher(lexeme.value()).matches();
+        return lexeme.kind() == Lexeme.Kind.STRING && Parameters.isHex(lexeme.value());
     }
 
     static String bytes(String hex) {
@@ -182,7 +208,7 @@ final class Casts {
     }
 
     private static Optional<String> value(String text, Cast cast) {
-        if (cast.type().equals("bytea") && HEX_BYTES.matcher(text).matches()) {
+        if (cast.type().equals("bytea") && Parameters.isHex(text)) {
             return Optional.of(bytes(text));
         }
         if (cast.type().equals("float")) {

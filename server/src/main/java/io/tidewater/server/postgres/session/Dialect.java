@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|numeric|decimal|\\[]");
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|numeric|decimal|\\[]|'\\{");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final int MAX_PRECISION = 38;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
@@ -121,12 +121,15 @@ final class Dialect implements CatalogRewriter.Context {
             Optional<String> whole = cast == null || lexemes.get(cast.first()).start() < copied
                     ? Optional.empty()
                     : respell(lexeme, cast, statement);
-            if (cast != null && whole.isPresent()) {
-                result.append(sql, copied, lexemes.get(cast.first()).start())
+            Casts.Span span = cast != null && whole.isPresent()
+                    ? new Casts.Span(cast.first(), cast.last(), whole.get())
+                    : Casts.membership(lexemes, index);
+            if (span != null) {
+                result.append(sql, copied, lexemes.get(span.first()).start())
                         .append(' ')
-                        .append(whole.get())
+                        .append(span.sql())
                         .append(' ');
-                index = cast.last();
+                index = span.last();
                 copied = lexemes.get(index).end();
                 continue;
             }

@@ -35,7 +35,17 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
     private record ArrayCast(String elementType, int length) {}
 
     /** With no values, as when a statement is only described, every array has one element. */
-    public static Unrolled of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
+    static Unrolled of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
+        return of(sql, declaredOids, values, true);
+    }
+
+    /** For DuckDB's dialect, in which a NULL in place of an array is an empty one. */
+    public static Unrolled ofArraysOnly(String sql, List<@Nullable Object> values) {
+        return of(sql, List.of(), values, false);
+    }
+
+    private static Unrolled of(
+            String sql, List<Integer> declaredOids, List<@Nullable Object> values, boolean unrollsNulls) {
         requireRoom(sql.length());
         List<Integer> oids = new ArrayList<>(declaredOids);
         oids.replaceAll(
@@ -49,7 +59,7 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
         for (int at = 0; at < lexemes.size(); at++) {
             Lexeme lexeme = lexemes.get(at);
             int index = lexeme.kind() == Lexeme.Kind.PARAMETER ? lexeme.parameterNumber() - 1 : -1;
-            if (index < 0) {
+            if (index < 0 || (!unrollsNulls && index < values.size() && values.get(index) == null)) {
                 continue;
             }
             List<?> array = index < values.size() && values.get(index) instanceof List<?> list ? list : null;

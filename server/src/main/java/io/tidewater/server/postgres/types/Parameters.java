@@ -5,6 +5,7 @@ import io.tidewater.server.format.TextValues;
 import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.BytesText;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import java.math.BigDecimal;
@@ -32,7 +33,14 @@ public final class Parameters {
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
+    private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
+
     private Parameters() {}
+
+    /** Whether it is PostgreSQL's usual spelling of bytes. */
+    public static boolean isHex(String text) {
+        return HEX_BYTES.matcher(text).matches();
+    }
 
     /** {@code inferredOid} plans the statement, so it is asked only when the bytes cannot be read without it. */
     public static Object read(ByteBuffer bytes, boolean binary, int declaredOid, IntSupplier inferredOid) {
@@ -57,6 +65,9 @@ public final class Parameters {
                 && inUtc != null) {
             // As in binary, so that an INSERT can store it without a cast.
             return Instant.parse(inUtc);
+        }
+        if (ambiguous && oid == PostgresType.TEXT.oid() && isHex(text)) {
+            return new BytesText(text);
         }
         if (ambiguous && oid == PostgresType.TEXT.oid() && hasZone(text)) {
             // No type is inferred in a row or in arithmetic, where it still decides whether the zone counts.
