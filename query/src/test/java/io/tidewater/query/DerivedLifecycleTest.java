@@ -18,6 +18,7 @@ import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -313,8 +314,8 @@ class DerivedLifecycleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rebuildsWhenTheStoreLosesItsManifest(boolean goesBack) {
+    @ValueSource(strings = {"deleted", "earlier", "cut short"})
+    void rebuildsWhenTheStoreLosesItsManifest(String how) {
         start(List.of(PER_MINUTE), List.of());
         write(6, 100);
         cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
@@ -324,12 +325,24 @@ class DerivedLifecycleTest {
         write(6, 100);
         cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
 
-        if (goesBack) {
-            cluster.store.put(key, earlier, deadline);
-        } else {
-            cluster.store.delete(List.of(key), deadline);
+        switch (how) {
+            case "earlier" -> cluster.store.put(key, earlier, deadline);
+            case "cut short" -> cluster.store.put(key, Arrays.copyOf(earlier, 20), deadline);
+            default -> cluster.store.delete(List.of(key), deadline);
         }
+        byte[] left = cluster.store
+                .get(key, deadline)
+                .map(ObjectStore.Versioned::bytes)
+                .orElse(null);
         write(6, 100);
+        table.seal();
+
+        await(
+                "it is written anew",
+                () -> cluster.store
+                        .get(key, deadline)
+                        .filter(now -> !Arrays.equals(now.bytes(), left))
+                        .isPresent());
 
         cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
         assertAnswersFromPiecesAlone(PER_MINUTE);

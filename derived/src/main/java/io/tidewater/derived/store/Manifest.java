@@ -1,13 +1,18 @@
 package io.tidewater.derived.store;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.piece.Bounds;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,11 @@ public record Manifest(
         int format, long version, long[] boundary, long floorMicros, long oldestAdmitted, List<Entry> pieces) {
     private static final int FORMAT = 1;
 
+    /** The last byte, after a checksum. Releases before 0.4.0 wrote none, and Smile ends an object with another byte. */
+    private static final byte CHECKED = 1;
+
+    private static final int TRAILER_BYTES = Integer.BYTES + 1;
+
     /** @param writer the node that serves and merges it while that node is up */
     public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
 
@@ -36,12 +46,35 @@ public record Manifest(
         return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of());
     }
 
-    static Manifest parse(byte[] bytes) {
-        Manifest manifest = Records.fromBytes(bytes, Manifest.class);
+    /** Empty if it is damaged. */
+    static Optional<Manifest> parse(byte[] bytes) {
+        boolean isChecked = bytes.length > TRAILER_BYTES && bytes[bytes.length - 1] == CHECKED;
+        byte[] body = isChecked ? Arrays.copyOf(bytes, bytes.length - TRAILER_BYTES) : bytes;
+        if (isChecked && !Arrays.equals(bytes, withTrailer(body))) {
+            return Optional.empty();
+        }
+        Manifest manifest;
+        try {
+            manifest = Records.fromBytes(body, Manifest.class);
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
         if (manifest.format != FORMAT) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "A manifest of pieces was written by a newer release");
         }
-        return manifest;
+        return Optional.of(manifest);
+    }
+
+    byte[] toBytes() {
+        return withTrailer(Records.toBytes(this));
+    }
+
+    private static byte[] withTrailer(byte[] body) {
+        return ByteBuffer.allocate(body.length + TRAILER_BYTES)
+                .put(body)
+                .putInt(Checksums.crc32c(body))
+                .put(CHECKED)
+                .array();
     }
 
     public Set<String> keys() {

@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
-import io.tidewater.core.wire.Records;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.spi.cluster.Cluster;
@@ -170,7 +169,7 @@ public final class Manifests implements AutoCloseable {
             written = null;
             Stored current = remembered == null ? read(deadline) : remembered;
             boolean isLost = current.manifest.version() < knownVersion;
-            Manifest base = isLost || current.etag == null
+            Manifest base = isLost || current.manifest.version() == 0
                     ? current.manifest.anew(Math.max(knownVersion + 1, System.currentTimeMillis()))
                     : current.manifest;
             Manifest edited = base;
@@ -184,7 +183,7 @@ public final class Manifests implements AutoCloseable {
             }
             ManifestLog.News news = new ManifestLog.News(base, base.version(), applied);
             if (!applied.isEmpty() || base.version() != current.manifest.version()) {
-                Optional<String> etag = store.putIf(id.manifestKey(), Records.toBytes(edited), current.etag, deadline);
+                Optional<String> etag = store.putIf(id.manifestKey(), edited.toBytes(), current.etag, deadline);
                 if (etag.isPresent()) {
                     written = new Stored(edited, etag.get());
                     if (isLost) {
@@ -213,9 +212,11 @@ public final class Manifests implements AutoCloseable {
                 .toList();
     }
 
+    /** A damaged manifest counts as lost. */
     private Stored read(Deadline deadline) {
         return store.get(id.manifestKey(), deadline)
-                .map(object -> new Stored(Manifest.parse(object.bytes()), object.etag()))
+                .map(object -> new Stored(
+                        Manifest.parse(object.bytes()).orElseGet(() -> Manifest.empty(partitionCount)), object.etag()))
                 .orElseGet(() -> new Stored(Manifest.empty(partitionCount), null));
     }
 

@@ -41,10 +41,27 @@ class ManifestTest {
         for (Edit edit : edits) {
             Edit sent = Records.fromBytes(Records.toBytes(new Manifests.Commit(STAGE, edit, 0)), Manifests.Commit.class)
                     .edit();
-            Manifest once = Manifest.parse(Records.toBytes(sent.applyTo(manifest)));
+            Manifest once = Manifest.parse(sent.applyTo(manifest).toBytes()).orElseThrow();
             assertThat(once.version()).isEqualTo(manifest.version() + 1);
             assertThat(edit.applyTo(once)).isSameAs(once);
         }
+    }
+
+    @Test
+    void noFlippedBitGivesAnotherManifest() {
+        byte[] whole = manifest.toBytes();
+
+        for (int bit = 0; bit < 8 * whole.length; bit++) {
+            byte[] damaged = whole.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            assertThat(Manifest.parse(damaged).orElse(manifest).toBytes()).isEqualTo(whole);
+        }
+    }
+
+    @Test
+    void anEarlierReleasesManifestHasNoChecksum() {
+        assertThat(Manifest.parse(Records.toBytes(manifest)).orElseThrow().toBytes())
+                .isEqualTo(manifest.toBytes());
     }
 
     @Test

@@ -51,7 +51,8 @@ class ManifestsTest {
     private Manifest commit(Manifests manifests, Edit edit) {
         deadline().await(manifests.accept(new Manifests.Commit(STAGE, edit, ManifestLog.UNKNOWN)));
         return Manifest.parse(
-                store.get(STAGE.manifestKey(), deadline()).orElseThrow().bytes());
+                        store.get(STAGE.manifestKey(), deadline()).orElseThrow().bytes())
+                .orElseThrow();
     }
 
     private static Manifest.Entry entry() {
