@@ -7,10 +7,14 @@ import java.util.Queue;
 
 /** Follows the best values of a {@link Top} so far, and so tells which further rows cannot be among the first. */
 final class Contest {
+    private static final int SPARE_BYTES = 256 << 10;
+
     private final Top top;
     private final Queue<Long> best = new PriorityQueue<>();
     /** A row of lower rank has lost. A null ranks lowest. */
     private long bar = Long.MIN_VALUE;
+
+    private long keptRows;
 
     Contest(Top top) {
         this.top = top;
@@ -24,6 +28,16 @@ final class Contest {
         return top.bestRankIn(extent) >= bar;
     }
 
+    /** Whether it has kept far more rows than are wanted, as when they come from the worst to the best. */
+    boolean keepsTooMany(long rowBytes) {
+        return (keptRows - top.count()) * rowBytes > SPARE_BYTES;
+    }
+
+    /** From now on it keeps no row that would lose in the other, whose rows must all be entered here too. */
+    void heed(Contest other) {
+        bar = Math.max(bar, other.bar);
+    }
+
     /** Enters {@code rows[0..count)}, keeps those that have not lost, and returns how many they are. */
     int narrow(Values values, int[] rows, int count) {
         // From the end, since the latest rows are the usual winners and tend to come last.
@@ -34,7 +48,7 @@ final class Contest {
                 if (best.size() > top.count()) {
                     best.remove();
                 }
-                bar = best.size() == top.count() ? best.element() : bar;
+                bar = best.size() == top.count() ? Math.max(bar, best.element()) : bar;
             }
         }
         int kept = 0;
@@ -43,6 +57,7 @@ final class Contest {
                 rows[kept++] = rows[index];
             }
         }
+        keptRows += kept;
         return kept;
     }
 

@@ -198,13 +198,32 @@ public final class RowFilter {
 
     /** Tiny batches are taken several at a time, and large ones in parts. {@code check} runs now and then, and throws to stop. */
     public void addAll(List<HotBatch> hot, Runnable check) {
+        addAll(hot, check, false);
+    }
+
+    private void addAll(List<HotBatch> hot, Runnable check, boolean isBarKnown) {
         for (Steps.Step step : Steps.cut(hot, columnsRead(false), ROW_BYTES, STEP_BYTES)) {
             if (hasEnough) {
                 return;
             }
             check.run();
+            if (!isBarKnown && contest != null && contest.keepsTooMany(fixedRowBytes())) {
+                contest.heed(trialOf(contest.top(), hot, check));
+                isBarKnown = true;
+            }
             addStep(step.batches(), step.rowCount());
         }
+    }
+
+    /** Finds the best values ahead. Otherwise each step could give its winners, and DuckDB needs much memory to sort wide rows. */
+    private Contest trialOf(Top top, List<HotBatch> hot, Runnable check) {
+        Contest trial = new Contest(top);
+        RowFilter ranks = new RowFilter(List.of(), List.of(), List.of(top.by()), _ -> {});
+        ranks.conditions.addAll(conditions);
+        ranks.removal = removal;
+        ranks.contest = trial;
+        ranks.addAll(hot, check, true);
+        return trial;
     }
 
     /** A lookup wants a row or two of thousands, so its other columns are loaded for those alone. */

@@ -12,6 +12,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -48,6 +49,32 @@ class RowFilterTest {
                         ColumnType.decimal(38, 2),
                         fits,
                         new BigDecimal("-1000000000000000000.00")));
+    }
+
+    /** A step has about 100 of these rows. The last of all are of another key, and must not count. */
+    @Test
+    void theLatestRowsOfAWideTableComeWithFewThatHaveLost() {
+        Column key = new Column(4, "key", ColumnType.BIGINT, true);
+        List<Column> wide = Stream.concat(
+                        Stream.of(ID, key),
+                        IntStream.range(5, 1_000).mapToObj(id -> new Column(id, "c" + id, ColumnType.BIGINT, true)))
+                .toList();
+        BatchBuilder rows = new BatchBuilder(List.of(ID, key));
+        for (long id = 0; id < 201_000; id++) {
+            rows.addRow(id, id < 200_000 ? 7L : 8L);
+        }
+        RowFilter filter =
+                new RowFilter(wide, List.of(new ColumnFilter(key.fieldId(), 7L, 7L, List.of())), wide, out::add);
+        assertThat(filter.keepTop(new Top(ID, true, 3, wide))).isTrue();
+
+        filter.addAll(List.of(new HotBatch(0, 1, rows.build(), 0, 201_000)), () -> {});
+        filter.flush();
+
+        assertThat(out.stream()
+                        .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch.column(0)::longAt)))
+                .hasSizeLessThan(50)
+                .doesNotHaveDuplicates()
+                .endsWith(199_997L, 199_998L, 199_999L);
     }
 
     @ParameterizedTest
