@@ -22,16 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that this node's store enforces conditional writes, and that it is the others' store. The node writes a probe,
- * and a majority of the voters must read it. Any two majorities share a voter, so all nodes with a proof share a store.
+ * a majority of the voters must read it, and the node must read the receipts that they then write. A copy of a store carries
+ * objects only one way, so it cannot pass for both. Any two majorities share a voter, so all nodes with a proof share a store.
  * A voter can be given another store, so a proof lasts only while most of them have the settings that it was made with.
  * One thread uses it, and calls block.
  */
 final class StoreProof {
-    /** Whether a voter sees a probe in the store at this address. */
-    record Sighting(boolean seen, String storeAddress) {}
+    record Question(long probe, boolean wantsReceipt) {}
 
-    private static final Method<Long, Sighting> WITNESS =
-            Method.of(120, "read a probe", Method.Lane.CONTROL, Long.class, Sighting.class);
+    /**
+     * Whether a voter sees a probe in the store at this address.
+     *
+     * @param receipt the nonce of what it has written there since, or {@link #NO_PROBE}
+     */
+    record Sighting(boolean seen, long receipt, String storeAddress) {}
+
+    private static final Method<Question, Sighting> WITNESS =
+            Method.of(120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class);
 
     /** In place of a probe, it asks for the address alone, which needs no store. */
     private static final long NO_PROBE = 0;
@@ -52,6 +59,7 @@ final class StoreProof {
     /** By voter, the address under which it has been seen to have this node's store. */
     private final Map<String, String> aliases = new ConcurrentHashMap<>();
 
+    /** Kept while the node waits for voters, so that waiting costs no writes. */
     private @Nullable Long probe;
 
     StoreProof(ObjectStore store, Peers peers, List<String> voters, Map<String, String> knownAliases) {
@@ -61,12 +69,21 @@ final class StoreProof {
         this.voters = voters;
         peers.serve(
                 WITNESS,
-                (nonce, _) -> CompletableFuture.supplyAsync(
-                        () -> new Sighting(
-                                nonce != NO_PROBE
-                                        && store.get(keyOf(nonce), soon()).isPresent(),
-                                store.address()),
-                        Thread::startVirtualThread));
+                (question, _) -> CompletableFuture.supplyAsync(() -> witness(question), Thread::startVirtualThread));
+    }
+
+    private Sighting witness(Question question) {
+        boolean seen = sees(question.probe());
+        long receipt = NO_PROBE;
+        if (seen && question.wantsReceipt()) {
+            receipt = newNonce();
+            store.put(keyOf(receipt), FIRST, soon());
+        }
+        return new Sighting(seen, receipt, store.address());
+    }
+
+    private boolean sees(long nonce) {
+        return nonce != NO_PROBE && store.get(keyOf(nonce), soon()).isPresent();
     }
 
     /** Any thread may call. */
@@ -77,7 +94,7 @@ final class StoreProof {
     /** Whether an earlier proof still holds. It needs no store, and fails with UNAVAILABLE while too few voters answer. */
     boolean stillHolds() {
         Poll poll = poll(
-                NO_PROBE,
+                new Question(NO_PROBE, false),
                 ADDRESS_MILLIS,
                 (voter, sighting) -> sighting.storeAddress().equals(store.address())
                         || sighting.storeAddress().equals(aliases.get(voter)));
@@ -91,12 +108,23 @@ final class StoreProof {
     void require() {
         long nonce = probe == null ? writeProbe() : probe;
         probe = nonce;
-        requireWitnesses(nonce);
-        probe = null;
+        Poll poll = poll(new Question(nonce, false), REQUEST_MILLIS, (_, sighting) -> sighting.seen());
+        boolean isSettled = poll.carried() || isRefusal(poll);
+        try {
+            if (poll.carried()) {
+                poll = poll(new Question(nonce, true), 2 * REQUEST_MILLIS, this::takeReceipt);
+            }
+            requireCarried(poll);
+        } finally {
+            if (isSettled) {
+                probe = null;
+                poll.ended().thenRun(() -> discard(nonce));
+            }
+        }
     }
 
     private long writeProbe() {
-        long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        long nonce = newNonce();
         try {
             requireConditions(keyOf(nonce));
             return nonce;
@@ -128,15 +156,24 @@ final class StoreProof {
                 ErrorCode.UNAVAILABLE, "%s did not take a conditional PUT".formatted(store.address())));
     }
 
-    private void requireWitnesses(long nonce) {
-        Poll poll = poll(nonce, REQUEST_MILLIS, (voter, sighting) -> {
-            if (sighting.seen() && !sighting.storeAddress().equals(store.address())) {
-                aliases.put(voter, sighting.storeAddress());
-            }
-            return sighting.seen();
-        });
+    /** Whether this node's store has the voter's receipt. */
+    private boolean takeReceipt(String voter, Sighting sighting) {
+        if (!sees(sighting.receipt())) {
+            return false;
+        }
+        discard(sighting.receipt());
+        if (!sighting.storeAddress().equals(store.address())) {
+            aliases.put(voter, sighting.storeAddress());
+        }
+        return true;
+    }
+
+    private boolean isRefusal(Poll poll) {
+        return poll.against().size() > (voters.size() - 1) / 2;
+    }
+
+    private void requireCarried(Poll poll) {
         if (poll.carried()) {
-            poll.ended().thenRun(() -> discard(nonce));
             return;
         }
         if (poll.against().isEmpty()) {
@@ -145,8 +182,8 @@ final class StoreProof {
                     "most voters must be up, and read what this node wrote to the store" + poll.trouble());
         }
         throw new TidewaterException(
-                poll.against().size() > (voters.size() - 1) / 2 ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
-                "voters %s do not see what this node wrote to %s; compare store.url, store.bucket and store.prefix"
+                isRefusal(poll) ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
+                "voters %s do not see what this node wrote to %s, or it does not see what they write; compare store.url, store.bucket and store.prefix"
                         .formatted(String.join(", ", poll.against()), store.address()));
     }
 
@@ -157,19 +194,21 @@ final class StoreProof {
         }
     }
 
-    /** Returns as soon as most voters agree, and otherwise when all have had their time. */
-    private Poll poll(long nonce, long timeoutMillis, BiPredicate<String, Sighting> agrees) {
+    /** Returns as soon as most voters agree, and otherwise when all have had their time. {@code agrees} may block. */
+    private Poll poll(Question question, long timeoutMillis, BiPredicate<String, Sighting> agrees) {
         Map<String, Boolean> answers = new TreeMap<>();
         CompletableFuture<Void> majority = new CompletableFuture<>();
         CompletableFuture<?>[] calls = voters.stream()
-                .map(voter -> peers.call(voter, WITNESS, nonce, timeoutMillis).thenAccept(sighting -> {
-                    synchronized (answers) {
-                        answers.put(voter, agrees.test(voter, sighting));
-                        if (answering(true, answers).size() > voters.size() / 2) {
-                            majority.complete(null);
-                        }
-                    }
-                }))
+                .map(voter -> peers.call(voter, WITNESS, question, timeoutMillis)
+                        .thenApplyAsync(sighting -> agrees.test(voter, sighting), Thread::startVirtualThread)
+                        .thenAccept(agreed -> {
+                            synchronized (answers) {
+                                answers.put(voter, agreed);
+                                if (answering(true, answers).size() > voters.size() / 2) {
+                                    majority.complete(null);
+                                }
+                            }
+                        }))
                 .toArray(CompletableFuture[]::new);
         CompletableFuture<String> ended = CompletableFuture.allOf(calls)
                 .handle((_, failure) -> failure == null
@@ -195,6 +234,10 @@ final class StoreProof {
                 // Nothing reads a probe that is left behind.
             }
         });
+    }
+
+    private static long newNonce() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     }
 
     private static String keyOf(long nonce) {
