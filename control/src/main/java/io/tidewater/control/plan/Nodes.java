@@ -12,14 +12,18 @@ record Nodes(Draft draft, Health health) {
         return member.state().isRunning() && health.isAnswering(member.id());
     }
 
-    /** Whether its log can take part in a recovery now. */
+    /** Whether its log can take part in a recovery now. One that has lost the ingest role runs its log until that is drained. */
     boolean isLive(String nodeId) {
-        return matches(nodeId, member -> isRunning(member) && member.roles().contains(Member.Role.INGEST));
+        return matches(nodeId, this::isRunning);
     }
 
-    /** Live, and not about to leave. */
+    /** A live ingest node that is not about to leave. */
     boolean isStaying(String nodeId) {
-        return isLive(nodeId) && matches(nodeId, member -> member.state() == Member.State.UP);
+        return isLive(nodeId)
+                && matches(
+                        nodeId,
+                        member -> member.state() == Member.State.UP
+                                && member.roles().contains(Member.Role.INGEST));
     }
 
     boolean isCaughtUp(String nodeId) {
@@ -35,7 +39,6 @@ record Nodes(Draft draft, Health health) {
         return matches(
                 assignment.leader(),
                 member -> member.runId() == assignment.leaderRunId()
-                        && member.roles().contains(Member.Role.INGEST)
                         && member.state().isRunning());
     }
 

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,26 @@ class DutiesTest {
 
         assertThat(cluster.state().members().values()).allMatch(member -> member.state() == Member.State.UP);
         assertEven(cluster, 12);
+    }
+
+    @Test
+    void nodesThatRestartWithoutTheIngestRoleServeTheirReplicasUntilOthersCanTakeThem() {
+        AtomicBoolean separated = new AtomicBoolean();
+        Simulation cluster = new Simulation(
+                1, 3, 0, id -> VOTERS.contains(id) && separated.get() ? Set.of(CONTROLLER, QUERY) : Set.of(INGEST));
+        Placements.createTables(cluster, 6);
+        cluster.settle();
+        List<String> old = List.of("n0", "n1", "n2");
+
+        old.forEach(cluster::kill);
+        separated.set(true);
+        old.forEach(id -> cluster.start(id, ""));
+        cluster.runUntil("they serve", 60_000, cluster::isServing);
+
+        List.of("n3", "n4", "n5").forEach(id -> cluster.start(id, ""));
+        cluster.settle();
+        assertThat(holders(cluster)).containsOnly("n3", "n4", "n5");
+        assertThat(cluster.isServing()).isTrue();
     }
 
     private static Map<String, Long> zonesOf(Simulation cluster, Collection<String> nodeIds) {
