@@ -40,7 +40,10 @@ final class LeaderFigures {
         /** By partition, the epoch in which this node last learned the current catalog version. */
         volatile int[] confirmedEpochs;
 
-        /** By partition, the boundary of that version. It is written before the epoch, and read after it. */
+        /**
+         * By partition, the boundary of that version, or what the replicas knew to be durable if the store has gone back behind that.
+         * It is written before the epoch, and read after it.
+         */
         volatile long[] confirmedBoundary;
 
         volatile boolean unconfirmed = true;
@@ -57,7 +60,7 @@ final class LeaderFigures {
             for (LedPartition one : led) {
                 if (one.epoch() > epochs[one.partition()]) {
                     epochs[one.partition()] = one.epoch();
-                    floors[one.partition()] = boundary[one.partition()];
+                    floors[one.partition()] = Math.max(boundary[one.partition()], one.durable());
                 }
             }
             confirmedBoundary = floors;

@@ -6,12 +6,14 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.commit.Witnesses;
+import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
@@ -33,6 +35,7 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.task.Threads;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,6 +47,7 @@ public final class LakePart implements AutoCloseable {
     public record Metadata(String location, String json) {}
 
     private final Threads threads = Threads.virtual("lake");
+    private final Path directory;
     private final ObjectStore store;
     private final NodeCatalog versions;
     private final Lender lender;
@@ -66,6 +70,7 @@ public final class LakePart implements AutoCloseable {
         LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
         this.compacting = settings.compactionEnabled();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
+        this.directory = node.directory();
         this.store = store;
         this.versions = new NodeCatalog(
                 new TableStore(store),
@@ -130,7 +135,13 @@ public final class LakePart implements AutoCloseable {
      * catalog.snapshot_retention}.
      */
     public Metadata lend(long tableId, Deadline deadline) {
+        // Read first, so that no commit in between makes the version look old.
+        long leastRecords =
+                new SeenRecords(directory, tableId, versions.incarnation().number()).count();
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
+            if (SeenRecords.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
+                throw Damage.ofOldCopy(store.address());
+            }
             lender.lend(tableId, current.root().version(), deadline);
             String key = Keys.metadata(tableId, current.root().snapshot().commit());
             return new Metadata(store.locationOf(key), MetadataJson.renderLent(current.root(), store::locationOf));

@@ -35,11 +35,21 @@ class OldStoreTest {
             write(cluster, "durable");
             Map<String, byte[]> old = pointersIn(store);
             write(cluster, "durable");
+            // Their folders must have the newest version.
+            IntStream.range(0, 3)
+                    .forEach(node -> cluster.send(cluster.request(node, "/iceberg/v1/namespaces/default/tables/t"))
+                            .ok());
             IntStream.range(0, 3).forEach(cluster::stop);
             Map<String, byte[]> current = pointersIn(store);
             old.forEach((key, bytes) -> store.put(key, bytes, soon()));
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
+            for (int node = 0; node < 3; node++) {
+                assertThat(durableOn(cluster, node).isNull()).isTrue();
+                assertThat(cluster.send(cluster.request(node, "/iceberg/v1/namespaces/default/tables/t"))
+                                .text())
+                        .contains("old copy");
+            }
             // The seal of the new epoch's start record finds the gap too, and may come before this write.
             InProcessCluster.Answer first = cluster.write(0, "t", "timeout_ms=120000", "{\"id\": 1}");
             boolean isTaken = first.status() == 200;
@@ -57,8 +67,15 @@ class OldStoreTest {
             IntStream.range(0, 3).forEach(cluster::start);
             IntStream.range(0, 3).forEach(cluster::awaitServing);
             assertThat(write(cluster, "durable")).isEqualTo("durable");
+            eventually(() -> durableOn(cluster, 0).isNumber());
             assertThat(cluster.sql(0, "SELECT count(*) FROM t").get("rows")).hasToString(isTaken ? "[[4]]" : "[[3]]");
         }
+    }
+
+    private static JsonNode durableOn(InProcessCluster cluster, int node) {
+        return cluster.send(cluster.request(node, "/v1/tables/t/watermarks"))
+                .ok()
+                .at("/stages/durable/positions/0");
     }
 
     private static void assertRefused(InProcessCluster.Answer write) {
