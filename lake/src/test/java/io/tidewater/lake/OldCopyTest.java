@@ -121,11 +121,7 @@ class OldCopyTest {
         cluster.kill(0);
         cluster.kill(1);
         Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
-        for (int index = 0; index < 2; index++) {
-            cluster.launch(index);
-            cluster.node(index).leader().led.add(index);
-        }
-        cluster.publish();
+        launchBoth();
 
         assertRefusedUntilPutRight();
     }
@@ -138,6 +134,44 @@ class OldCopyTest {
         cluster.alter(Tables.readings(2).withPlainViews(List.of()));
 
         assertRefusedUntilPutRight();
+    }
+
+    @Test
+    void aCopyThatLacksOnlyARetentionFloorDoesNotBringItsRowsBack() {
+        cluster.alter(Tables.readings(2, 1_000).withPlainViews(List.of()));
+        await("the rows are removed", () -> cluster.currentFiles().isEmpty());
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.store.put(POINTER, right, deadline());
+        launchBoth();
+
+        await("it is refused or committed", () -> refusesWrites(0) || hasMovedFrom(right));
+        try (TableVersion version =
+                deadline().await(cluster.node(0).lake().catalog().pin(Tables.ID, deadline()))) {
+            assertThat(version.floorsUnder(cluster.state().table(Tables.ID).definition()))
+                    .isNull();
+        }
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(right);
+    }
+
+    /** The other node would apply news of that version to its own, and so mix the files of two histories. */
+    @Test
+    void aRestartedCommitterDoesNotReuseAVersionThatARunningNodeHas() {
+        cluster.alter(Tables.readings(2).withPlainViews(List.of()));
+        cluster.pinCurrent(1).close();
+        cluster.kill(0);
+        cluster.store.put(POINTER, right, deadline());
+        cluster.launch(0);
+        cluster.publish();
+
+        await("it is refused or committed", () -> refusesWrites(0) || hasMovedFrom(right));
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(right);
+
+        cluster.kill(0);
+        cluster.kill(1);
+        launchBoth();
+        cluster.writeDurably(1, 7);
+        cluster.assertAllDurable();
     }
 
     @Test
@@ -180,17 +214,11 @@ class OldCopyTest {
         TableImages images = new TableImages(cluster.store, new Settings(Map.of()));
         images.install(images.borrow(Tables.ID), 2);
         byte[] restored = cluster.store.bytes(POINTER);
-        for (int index = 0; index < 2; index++) {
-            cluster.launch(index);
-            cluster.node(index).leader().led.add(index);
-        }
-        cluster.publish();
+        launchBoth();
         cluster.write(1, 7);
         cluster.sealNow();
 
-        await(
-                "it is refused or committed",
-                () -> refusesWrites(1) || !Arrays.equals(cluster.store.bytes(POINTER), restored));
+        await("it is refused or committed", () -> refusesWrites(1) || hasMovedFrom(restored));
         assertThat(cluster.store.bytes(POINTER)).isEqualTo(restored);
     }
 
@@ -243,6 +271,18 @@ class OldCopyTest {
         cluster.awaitDurable();
         await("writes are taken", () -> !refusesWrites(1));
         cluster.assertAllDurable();
+    }
+
+    private void launchBoth() {
+        for (int index = 0; index < 2; index++) {
+            cluster.launch(index);
+            cluster.node(index).leader().led.add(index);
+        }
+        cluster.publish();
+    }
+
+    private boolean hasMovedFrom(byte[] pointer) {
+        return !Arrays.equals(cluster.store.bytes(POINTER), pointer);
     }
 
     private boolean refusesWrites(int node) {

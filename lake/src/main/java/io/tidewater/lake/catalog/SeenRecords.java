@@ -11,8 +11,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 
 /**
- * The most records that this node has seen committed to one table in one incarnation, kept through restarts. Commits only
- * add records, so a current version with fewer is from an old copy of the store. Calls block, and any thread may call.
+ * The most records that this node has seen committed to one table in one incarnation, kept through restarts. A retention floor
+ * counts as one, since its rows must not come back. Commits only add records, so a current version with fewer is from an old
+ * copy of the store. Calls block, and any thread may call.
  */
 public final class SeenRecords {
     private static final String FOLDER = "seen-records";
@@ -35,7 +36,7 @@ public final class SeenRecords {
     }
 
     public static long countIn(Root root) {
-        return Arrays.stream(root.recordNumbers()).sum();
+        return Arrays.stream(root.recordNumbers()).sum() + root.table().floorCount();
     }
 
     /** Writes in place and without a sync. */

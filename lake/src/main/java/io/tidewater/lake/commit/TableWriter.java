@@ -52,8 +52,20 @@ public final class TableWriter {
 
     /** What is known of a table besides the store's word. */
     public interface Testimony {
-        /** Blocks until this node may write, and returns a number of records that have been committed. */
-        long leastRecords(Deadline deadline);
+        /** Blocks until this node may write. */
+        Seen hear(Deadline deadline);
+    }
+
+    /**
+     * @param records as {@link SeenRecords} counts them, a number that have been committed
+     * @param version one that a node has in memory. A second version of that number would mix two histories there
+     */
+    public record Seen(long records, long version) {
+        static final Seen NOTHING = new Seen(0, 0);
+
+        Seen max(Seen other) {
+            return new Seen(Math.max(records, other.records), Math.max(version, other.version));
+        }
     }
 
     private final long tableId;
@@ -68,7 +80,7 @@ public final class TableWriter {
     private TableStore.@Nullable Head lastHead;
 
     public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
-        this(tableId, catalog, settings, incarnation, term, _ -> 0);
+        this(tableId, catalog, settings, incarnation, term, _ -> Seen.NOTHING);
     }
 
     public TableWriter(
@@ -129,7 +141,7 @@ public final class TableWriter {
             TableDefinition table, List<Change> changes, Set<String> absent, Deadline deadline) {
         boolean justRead = lastHead == null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
-        long leastRecords = testimony.leastRecords(deadline);
+        Seen seen = testimony.hear(deadline);
         KnownVersion known = catalog.newest(tableId);
         TableStore.Head head = lastHead == null ? readHead(deadline) : lastHead;
         lastHead = null;
@@ -139,13 +151,15 @@ public final class TableWriter {
         }
         requireStanding(head.pointer());
         KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
-        boolean lacksRecords = base != null && SeenRecords.countIn(base.root()) < leastRecords;
-        if (justRead && base != null && (lacksRecords || isBehind(head.pointer(), known))) {
+        boolean lacksSeen = base != null
+                && (SeenRecords.countIn(base.root()) < seen.records()
+                        || head.pointer().commit().version() < seen.version());
+        if (justRead && base != null && (lacksSeen || isBehind(head.pointer(), known))) {
             announce(true);
             throw oldCopy();
         }
         if (base == null
-                || lacksRecords
+                || lacksSeen
                 || base.version() != head.pointer().commit().version()) {
             Threads.backOff(RETRY_MILLIS);
             return null;

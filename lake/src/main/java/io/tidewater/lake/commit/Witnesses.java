@@ -9,6 +9,7 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.SeenRecords;
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.TableWriter.Seen;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Codecs;
@@ -19,11 +20,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells one writer how many records its table has had, by all that the nodes have seen. The writer's own node may be new, or
+ * Tells one writer how far its table has got, by all that the nodes have seen. The writer's own node may be new, or
  * have been down, so it asks each run of each member once. One thread uses it.
  */
 public final class Witnesses implements TableWriter.Testimony {
@@ -32,13 +33,13 @@ public final class Witnesses implements TableWriter.Testimony {
 
     record Question(long tableId, long incarnation) {}
 
-    private static final GroupMethod<Question, Empty, Long> SEEN = new GroupMethod<>(
+    private static final GroupMethod<Question, Empty, Seen> SEEN = new GroupMethod<>(
             307,
             "lake.seen",
             Method.Lane.CONTROL,
             Codec.of(Question.class),
             Codecs.NOTHING,
-            Codec.of(Long.class),
+            Codec.of(Seen.class),
             false);
 
     private record Asked(long runId, CompletableFuture<?> answer) {}
@@ -47,7 +48,7 @@ public final class Witnesses implements TableWriter.Testimony {
     private final NodeContext node;
     private final Cluster cluster;
     private final SeenRecords own;
-    private final AtomicLong most = new AtomicLong();
+    private final AtomicReference<Seen> most = new AtomicReference<>(Seen.NOTHING);
     private final Map<String, Asked> asked = new HashMap<>();
 
     public Witnesses(long tableId, long incarnation, NodeContext node, Cluster cluster) {
@@ -61,17 +62,16 @@ public final class Witnesses implements TableWriter.Testimony {
         node.peers().fanout().serve(SEEN, (question, _, _) -> threads.supply(() -> seen(question, node, catalog)));
     }
 
-    private static long seen(Question question, NodeContext node, NodeCatalog catalog) {
+    private static Seen seen(Question question, NodeContext node, NodeCatalog catalog) {
         KnownVersion known = catalog.newest(question.tableId());
-        return Math.max(
-                new SeenRecords(node.directory(), question.tableId(), question.incarnation()).count(),
-                known != null && catalog.incarnation().number() == question.incarnation()
-                        ? SeenRecords.countIn(known.root())
-                        : 0);
+        Seen saved = new Seen(new SeenRecords(node.directory(), question.tableId(), question.incarnation()).count(), 0);
+        return known != null && catalog.incarnation().number() == question.incarnation()
+                ? saved.max(new Seen(SeenRecords.countIn(known.root()), known.version()))
+                : saved;
     }
 
     @Override
-    public long leastRecords(Deadline deadline) {
+    public Seen hear(Deadline deadline) {
         while (cluster.doubtsStore()) {
             TableStore.requireTime(question.tableId(), deadline);
             Threads.backOff(DOUBT_POLL_MILLIS);
@@ -90,7 +90,7 @@ public final class Witnesses implements TableWriter.Testimony {
         if (!unheard.isEmpty()) {
             ask(unheard, members, deadline.atMostMillis(TIMEOUT_MILLIS));
         }
-        return Math.max(own.count(), most.get());
+        return new Seen(own.count(), 0).max(Objects.requireNonNull(most.get()));
     }
 
     /** A run is waited for only the first time, so one that cannot be reached does not slow every commit. */
@@ -101,7 +101,7 @@ public final class Witnesses implements TableWriter.Testimony {
                 .forEach((id, call) -> {
                     Member member = Objects.requireNonNull(members.get(id));
                     boolean isFirst = askedOf(member) == null;
-                    CompletableFuture<?> answer = call.thenAccept(count -> most.accumulateAndGet(count, Math::max));
+                    CompletableFuture<?> answer = call.thenAccept(seen -> most.accumulateAndGet(seen, Seen::max));
                     asked.put(id, new Asked(member.runId(), answer));
                     try {
                         if (isFirst) {

@@ -14,8 +14,9 @@ public final class Damage {
 
     /** The table's objects are whole, but from an earlier time. Putting the right ones back mends it. */
     public static TidewaterException ofOldCopy(String storeAddress) {
-        String message = "%s lacks rows that were durable in this table, so no later one can be. Is it an old copy?"
-                .formatted(storeAddress);
+        String message =
+                "%s lacks rows that were durable in this table, or another of its commits, so no later row can be durable. Is it an old copy?"
+                        .formatted(storeAddress);
         return new TidewaterException(ErrorCode.UNAVAILABLE, message, new StreamCorruptedException(message));
     }
 
