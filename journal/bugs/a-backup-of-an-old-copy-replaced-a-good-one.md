@@ -6,11 +6,10 @@
 
 **Cause.** The earlier backup was compared with the store only by the cluster's ID, which an old copy has too.
 
-**Fix.** Before it fetches anything, `backup` compares each table with the earlier backup. It fails if a partition has fewer records, or if the table is gone without having been purged.
-Comparing version numbers was rejected, since a copy that lacks only a merge has lost nothing.
+**Fix.** Before it fetches anything, `backup` compares each table with the earlier backup. It fails if the end of one of its partitions has not survived, or if the table is gone without having been purged.
+Comparing version numbers was rejected, since a copy that lacks only a merge has lost nothing. The first fix counted records, which a cluster
+that was restored from the old copy soon makes up with its own.
 
-**Cost.** One more GET for each table. After a deliberate restore from an old copy, backups need another folder.
+**Cost.** One more GET for each table, and its state files if an epoch has changed. After a deliberate restore from an old copy, backups need another folder.
 
-**What is left.** A cluster that was restored from an old copy adds records of its own. Once each partition has as many as the backup, it replaces that.
-
-**Tests.** `BackupsTest.aStoreThatLacksRowsOfTheEarlierBackupDoesNotReplaceIt` and `aTableLeavesTheBackupOnlyIfItHasBeenPurged`.
+**Tests.** `BackupsTest.aStoreThatLacksRowsOfTheEarlierBackupDoesNotReplaceIt` and `aTableLeavesTheBackupOnlyIfItHasBeenPurged`, and `TableImagesTest.laterRecordsDoNotMakeUpForThoseOfABackupThatAnOldCopyLacked`.
