@@ -1,6 +1,6 @@
 # A copy of the store that lacked no row was committed to, and removed rows came back
 
-**Found by** an independent tester (a model), on the operator's tools, as two leads from reading the code. Both were then shown in tests, and not with separate processes.
+**Found by** an independent tester (a model), on the operator's tools, as two leads from reading the code. The first was then shown on a cluster of processes, and the second in a test.
 
 **How it showed.** After a restart on a copy from before a retention floor, the floor's rows could be read again. And a committer that restarted alone, on a copy that lacked a commit without rows,
 made a second version under a number that running nodes had already.
