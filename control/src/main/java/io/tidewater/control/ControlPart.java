@@ -149,6 +149,7 @@ public final class ControlPart implements AutoCloseable {
                     times,
                     self.place(),
                     link::holdsLease,
+                    () -> link.leader() != null,
                     () -> link.state().version());
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }

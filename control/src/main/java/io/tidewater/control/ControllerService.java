@@ -44,6 +44,7 @@ final class ControllerService implements AutoCloseable {
     private final Timing timing;
     private final Voter voter;
     private final Acquaintances acquaintances;
+    private final BooleanSupplier hearsLeader;
     private final LongSupplier heardVersion;
     private final Trouble lagging;
     private final ControllerTerm.Surroundings surroundings;
@@ -65,7 +66,9 @@ final class ControllerService implements AutoCloseable {
             RecordKeeper.Times times,
             String place,
             BooleanSupplier holdsLease,
+            BooleanSupplier hearsLeader,
             LongSupplier heardVersion) {
+        this.hearsLeader = hearsLeader;
         this.heardVersion = heardVersion;
         lagging = context.background().trouble("Following the controller's log", Background.NO_TABLE);
         this.context = context;
@@ -101,7 +104,8 @@ final class ControllerService implements AutoCloseable {
                         answer(controller -> CompletableFuture.completedFuture(controller.register(registration))));
         peers.serve(ControlProtocol.REQUEST, (request, _) -> {
             // A lost voter may be what keeps the others from having a leader, so this cannot wait for one.
-            if (request.command() instanceof Command.DeclareGone(String nodeId)) {
+            // While there is one it decides, and may refuse.
+            if (request.command() instanceof Command.DeclareGone(String nodeId) && !hearsLeader.getAsBoolean()) {
                 voter.excuse(nodeId);
             }
             return answer(controller -> controller.request(request));

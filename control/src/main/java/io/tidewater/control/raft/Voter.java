@@ -195,7 +195,7 @@ public final class Voter implements AutoCloseable {
     /** Stops waiting for the answer of a voter that an operator has declared gone. */
     public void excuse(String voter) {
         RaftMember current = member;
-        if (current != null) {
+        if (current != null && catchingUp) {
             current.gate().excuse(voter);
         }
     }

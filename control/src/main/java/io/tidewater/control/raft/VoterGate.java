@@ -35,7 +35,7 @@ final class VoterGate {
         this.unheard = voters;
     }
 
-    /** An operator has declared this voter's disk lost, so its answer is not waited for. */
+    /** An operator has declared this voter's disk lost, so its answer is not waited for, unless it gives one after all. */
     synchronized void excuse(String voter) {
         excused.add(voter);
     }
@@ -62,6 +62,7 @@ final class VoterGate {
 
     /** Takes one round of answers, this voter's own among them. All were asked for after this run began. */
     synchronized void hear(Map<String, Standing> answers) {
+        excused.removeAll(answers.keySet());
         Map<String, Standing> current = new HashMap<>(answers);
         current.values().removeIf(standing -> isOutdated(standing, answers.values()));
         Standing highest = current.values().stream()

@@ -19,6 +19,15 @@ class VoterGateTest {
     }
 
     @Test
+    void aVoterThatAnswersAfterItWasDeclaredGoneIsWaitedForAgain() {
+        gate.excuse("c");
+        gate.hear(Map.of("a", standing(2, 2, 10), "c", standing(2, 2, 30)));
+        gate.hear(Map.of("a", standing(2, 2, 10), "b", standing(2, 2, 10)));
+
+        assertThat(gate.waitingFor()).containsExactly("c");
+    }
+
+    @Test
     void itKeepsThePromisesThatTheOthersRemember() {
         gate.hear(Map.of("a", standing(2, 2, 10), "b", standing(5, 4, 20), "c", standing(3, 3, 30)));
 
