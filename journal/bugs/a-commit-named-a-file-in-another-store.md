@@ -10,7 +10,10 @@ Each time the rows were called `durable`, and after the loss of all disks every 
 that a commit goes to. Merges, retention's rewrites, checkpoints, the pieces of views and indexes, and a commit's own metadata had the same gap.
 
 **Fix.** Before each PUT of a pointer or of a manifest of pieces, also a repeated one, the committer looks for every new object that it leads to. A change with an absent
-object is refused, which already made its owner seal, merge or save again. Absent metadata is written again.
+object fails, and its owner seals, merges or saves again. Absent metadata is written again.
+
+At first such a change was refused like a duplicate. A node that stayed on the wrong store then sealed 1,400 files in under a minute, and nothing said why
+its rows did not become durable. Now the sealer waits a second, and the failure is named.
 
 Naming the store in each proposal was rejected: in the second case its address never changes. So was looking while the metadata is uploaded, which
 saves a round trip but misses a failover during those uploads. A node that doubts its store still commits nothing, since a look passes in the wrong store too.

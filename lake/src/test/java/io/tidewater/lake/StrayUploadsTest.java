@@ -12,6 +12,7 @@ import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,28 @@ class StrayUploadsTest {
             cluster.writeDurably(1, 5, 6);
 
             assertWhole(cluster);
+        }
+    }
+
+    @Test
+    void aNodeWhoseSealsKeepStrayingSaysWhy() {
+        try (LakeCluster cluster = start(false)) {
+            cluster.store.afterPut = key -> {
+                if (key.contains("/data/")) {
+                    cluster.store.delete(List.of(key), deadline());
+                }
+            };
+            Catalog catalog = cluster.node(1).lake().catalog();
+            cluster.write(1, 5, 6);
+            cluster.sealNow();
+
+            await("it has sealed again", () -> cluster.node(1).metric("lake_sealed_files_total") >= 2);
+            assertThat(catalog.sealingError(Tables.ID)).contains("does not find the uploaded file");
+
+            cluster.store.afterPut = _ -> {};
+            cluster.awaitDurable();
+            cluster.assertAllDurable();
+            await("the failure has ended", () -> catalog.sealingError(Tables.ID).isEmpty());
         }
     }
 

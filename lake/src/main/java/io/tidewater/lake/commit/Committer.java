@@ -16,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
-/** One term as a table's committer. Changes that arrive during a commit share the next. Any thread may call. */
+/**
+ * One term as a table's committer. Changes that arrive during a commit share the next. One whose upload is not in the store fails with
+ * NOT_FOUND, and must be made again. Any thread may call.
+ */
 public final class Committer implements AutoCloseable {
     private static final int MAX_QUEUED = 8_192;
     private static final long MAX_QUEUED_BYTES = 128 << 20;
@@ -173,9 +176,18 @@ public final class Committer implements AutoCloseable {
             commitMillis.add(Threads.nowMillis() - startMillis);
             onCommit.accept(result);
             for (int index = 0; index < batch.size(); index++) {
-                batch.get(index)
-                        .verdict()
-                        .complete(new Verdict(result.version(), result.taken().get(index)));
+                Request request = batch.get(index);
+                if (request.change().uploads().stream().anyMatch(result.absent()::contains)) {
+                    request.verdict()
+                            .completeExceptionally(
+                                    refusal(
+                                            ErrorCode.NOT_FOUND,
+                                            "does not find the uploaded file in its store. Does the node that wrote it reach another, such as an old copy?"));
+                } else {
+                    request.verdict()
+                            .complete(
+                                    new Verdict(result.version(), result.taken().get(index)));
+                }
             }
             return Task.SLEEP;
         } catch (RuntimeException e) {

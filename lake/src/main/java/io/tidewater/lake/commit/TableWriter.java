@@ -47,8 +47,13 @@ public final class TableWriter {
      * @param taken for each change. One that is refused may have been taken before, by an attempt whose outcome was
      *     lost
      * @param retired the objects that this version stopped needing
+     * @param absent keys that the store was found to lack. A change that names one is refused
      */
-    public record Result(long version, List<Boolean> taken, List<Retired> retired) {}
+    public record Result(long version, List<Boolean> taken, List<Retired> retired, Set<String> absent) {
+        Result lacking(Set<String> keys) {
+            return new Result(version, taken, retired, Set.copyOf(keys));
+        }
+    }
 
     /** What is known of a table besides the store's word. */
     public interface Testimony {
@@ -116,7 +121,10 @@ public final class TableWriter {
      * committed all the same, now or later.
      */
     public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
-        return untilSettled(deadline, absent -> attempt(table, changes, absent, deadline));
+        return untilSettled(deadline, absent -> {
+            Result result = attempt(table, changes, absent, deadline);
+            return result == null ? null : result.lacking(absent);
+        });
     }
 
     /** Repeats an attempt until it gives a result. It is told which keys the earlier ones found absent. */
@@ -182,7 +190,7 @@ public final class TableWriter {
                 return null;
             }
             lastHead = head;
-            return new Result(head.pointer().commit().version(), taken, List.of());
+            return new Result(head.pointer().commit().version(), taken, List.of(), Set.of());
         }
         return write(plan, head, taken, deadline);
     }
@@ -261,7 +269,7 @@ public final class TableWriter {
         }
         lastHead = after;
         catalog.adopt(next.root(), next.manifests());
-        return new Result(next.root().version(), taken, next.retired());
+        return new Result(next.root().version(), taken, next.retired(), Set.of());
     }
 
     private Pointer pointerTo(CommitId commit, TableStore.@Nullable Head head) {

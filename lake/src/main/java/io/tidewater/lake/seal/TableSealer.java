@@ -66,6 +66,7 @@ public final class TableSealer implements AutoCloseable {
     private final Task task;
     private final Trouble uploading;
     private final Trouble committing;
+    private final Trouble straying;
     private final Trouble matching;
     private final LongAdder lostSeals;
 
@@ -106,6 +107,7 @@ public final class TableSealer implements AutoCloseable {
         Background background = services.node().background();
         this.uploading = background.trouble("Uploading sealed rows", tableId);
         this.committing = background.trouble("Committing sealed rows", tableId);
+        this.straying = background.trouble("Reaching the committer's store", tableId);
         this.matching = background.trouble("Matching the log to the catalog", tableId);
         this.task = background.task("Sealing", tableId, services.threads(), this::step);
         task.wake();
@@ -113,7 +115,7 @@ public final class TableSealer implements AutoCloseable {
 
     /** Why rows are not becoming durable, or empty. */
     public String error() {
-        return Stream.of(task.error(), uploading.error(), committing.error())
+        return Stream.of(task.error(), uploading.error(), committing.error(), straying.error())
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse("");
@@ -193,6 +195,7 @@ public final class TableSealer implements AutoCloseable {
             // Another leader, or a commit whose answer was lost, may have done what failed here.
             uploading.succeeded();
             committing.succeeded();
+            straying.succeeded();
             return asksLog && hurryAtMillis == Long.MAX_VALUE ? Task.SLEEP : SealQueue.PROBE_MILLIS / 2;
         }
         // A backlog that has stopped growing waits only for its time, or for progress to wake this task.
@@ -367,6 +370,12 @@ public final class TableSealer implements AutoCloseable {
                     if (failure == null) {
                         committing.succeeded();
                         queue.answered(attempt, verdict.version());
+                        if (verdict.taken()) {
+                            straying.succeeded();
+                        }
+                    } else if (TidewaterException.from(failure).code() == ErrorCode.NOT_FOUND) {
+                        straying.failed(failure);
+                        queue.failed(attempt.sealId(), Threads.nowMillis());
                     } else {
                         committing.failed(failure);
                         queue.unanswered(attempt, Threads.nowMillis());
@@ -389,6 +398,7 @@ public final class TableSealer implements AutoCloseable {
         }
         uploading.close();
         committing.close();
+        straying.close();
         matching.close();
     }
 }
