@@ -8,7 +8,7 @@
 
 **Fix.** Such a parameter is [marked](word-after-a-time-on-postgres.md). It is an instant, unless the bound plan shows that it meets a TIMESTAMP, beside which PostgreSQL ignores the offset.
 
-**What was guessed wrong.** The first fix looked for that TIMESTAMP only among a function's or a comparison's operands, and not in a join's condition.
+**What was guessed wrong.** The first fix looked for that TIMESTAMP only among a function's or a comparison's operands, and not in a join's condition or in the fields of rows, so paging on a TIMESTAMP went wrong in its turn. It also trusted an inferred `timestamptz`, which `nullif` still lost. Comparing answers with PostgreSQL showed the last two.
 
 **Cost.** One more binding for each such statement, which is cached.
 

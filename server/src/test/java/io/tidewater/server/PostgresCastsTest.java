@@ -246,6 +246,10 @@ class PostgresCastsTest extends PostgresFixture {
             tz = (SELECT ?) AND tz IN (VALUES ($1)) AND tz = greatest($1, $1) | 2027-07-05 12:00:00+02
             ts = (SELECT ?) AND ts IN (VALUES ($1)) AND ts = greatest($1, $1) | 2027-07-05 14:00:00+02
             EXISTS (FROM moments m JOIN (SELECT ? AS lo) ON m.ts = lo) | 2027-07-05 14:00:00+02
+            (ts, 2) > (?, 1) AND (ts, 0) < ($1, 1) | 2027-07-05 14:00:00-05
+            (tz, 2) > (?, 1) AND (tz, 0) < ($1, 1) | 2027-07-05 05:00:00-05
+            (ts, tz - INTERVAL 1 HOUR) <= (?, $1) | 2027-07-05 14:00:00+05
+            tz = nullif(?, TIMESTAMPTZ '2020-01-01') | 2027-07-05 12:00:00+02
             ? IS NULL OR ts = $1                | 2027-07-05 02:00:00 PM
             tz - ? = INTERVAL 1 HOUR            | 2027-07-05 11:00:00+02
             ts - ? = INTERVAL 3 HOUR            | 2027-07-05 11:00:00 CEST

@@ -303,16 +303,26 @@ final class BoundPlan {
     }
 
     private void noteLocalTimes(List<JsonNode> operands, List<Flow> flows) {
-        if (operands.stream().anyMatch(this::isMadeInstant)) {
-            besideLocalTimes.addAll(Flow.anyOf(flows).flat().origins());
+        for (JsonNode operand : operands) {
+            if (operand.path("type").asText().equals("OPERATOR_CAST") && !isAsked(operand)) {
+                noteLocalTimes(typeOf(operand.path("children").path(0)), typeOf(operand), Flow.anyOf(flows));
+            }
         }
     }
 
-    private boolean isMadeInstant(JsonNode operand) {
-        return operand.path("type").asText().equals("OPERATOR_CAST")
-                && nameOfType(typeOf(operand)).equals("TIMESTAMPTZ")
-                && nameOfType(typeOf(operand.path("children").path(0))).equals("TIMESTAMP")
-                && !isAsked(operand);
+    private void noteLocalTimes(JsonNode nestedFrom, JsonNode nestedTo, Flow beside) {
+        JsonNode from = elementOf(nestedFrom);
+        JsonNode to = elementOf(nestedTo);
+        if (nameOfType(from).equals("TIMESTAMP") && nameOfType(to).equals("TIMESTAMPTZ")) {
+            besideLocalTimes.addAll(beside.flat().origins());
+        }
+        int width = fieldsOf(to).size();
+        for (int index = 0; index < width; index++) {
+            noteLocalTimes(
+                    fieldsOf(from).path(index).path("second"),
+                    fieldsOf(to).path(index).path("second"),
+                    beside.field(index, width));
+        }
     }
 
     private boolean isAsked(JsonNode cast) {

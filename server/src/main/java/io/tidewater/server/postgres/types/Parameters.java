@@ -69,8 +69,10 @@ public final class Parameters {
         if (ambiguous && oid == PostgresType.TEXT.oid() && isHex(text)) {
             return new BytesText(text);
         }
-        if (ambiguous && oid == PostgresType.TEXT.oid() && hasZone(text)) {
-            // No type is inferred in a row or in arithmetic, where it still decides whether the zone counts.
+        if (ambiguous
+                && ((oid == PostgresType.TEXT.oid() && hasZone(text))
+                        || (oid == PostgresType.TIMESTAMPTZ.oid() && isOutsideUtc(text)))) {
+            // The planner decides for each use whether the zone counts. No type is inferred in a row or in arithmetic.
             return new WordedText(text, parse(PostgresType.TIMESTAMPTZ, text).toString());
         }
         return PostgresType.withArrayOid(oid)
@@ -166,6 +168,10 @@ public final class Parameters {
             case "f", "false", "n", "no", "off", "0" -> false;
             default -> throw new IllegalArgumentException("expected true or false");
         };
+    }
+
+    private static boolean isOutsideUtc(String text) {
+        return TextValues.asParameter(parse(PostgresType.TIMESTAMPTZ, text)) instanceof TimeText;
     }
 
     private static boolean hasZone(String text) {
