@@ -58,7 +58,7 @@ Several tests had been eased for starved machines or for a change of design. Eac
 | The fence in `HttpApiTest` | It took `replicated` for `durable`, since one call waits only 2 s for the store | The fence must become `durable`, and every node then say exactly that |
 | The fence in `test_examples.py` | It took any word | One of the two levels. It runs the manual's single call, so it cannot wait |
 | `StoreCredentialsTest` | A repeat after a timeout could hide a wrongly signed first request | It judges the first request that arrives |
-| `SpreadPlanningTest` | It failed when a starved node took over 5 s and was rightly stood in for | Unchanged. It is exact whenever a plan takes less, and otherwise allows one more read for each stand-in that was counted. So its strictness still depends on speed |
+| `SpreadPlanningTest` | It failed when a starved node took over 5 s and was rightly stood in for | Its nodes wait a minute for each other, so it is always exact: no stand-in, and one read of each manifest |
 | `Waiting`, `ScanFixture`, `DerivedLifecycleTest` | Nothing that they assert. The longer times bound waits for a condition, and a fixture's own calls | Unchanged. Something that has become slow can hide in them |
 | `OutageReadsTest` | Nothing. Its premise had a race, and was replaced | Unchanged |
 | `WrongStoreTest` | The cause of its hangs came from reading | `NetworkTest` holds that cause. The hang itself was never reproduced, and has not come back |
@@ -80,3 +80,16 @@ and `CheckTest` three times. None failed.
 
 `ScanRecoveryTest` once hung, waiting for a node to reach its file so that it could be killed there. The scan had already ended. If that node takes over half a second, a hedge finishes first and cancels it:
 a delay of 2 s on the node shows that every time. The hedge now stops at the file too, until the node is dead, and the wait has an end.
+
+## Three tests on a starved machine
+
+`LeastNodeTest`, `BrokenConversationsTest` and `RestoredCutTest` were held to one or two cores of a machine at load averages of about 100, and passed. The last two were then also stopped for
+seconds at a time. That showed the first race below. The others come from reading, and were not seen.
+
+| Race | Now |
+|---|---|
+| DDL is refused if the controller takes 2 s to answer | The three repeat the statements that set their scenes |
+| `RestoredCutTest` took a watermark that could be from before the last failover, and tokens whose last rows no replica had named in time | It waits for tokens that stand at their start records. `StartRecordsTest` holds, without a race, that the first token waits for its replicas |
+| `LeastNodeTest` waited for stages through a client that gives a node's health 2 s | It asks the node itself |
+
+A process that is stopped for over half of the time, in pauses longer than an election, may still not start or restore its cluster within two minutes. Three such runs failed so, and nothing was changed for that.

@@ -81,8 +81,8 @@ class LeastNodeTest {
         create("sparse", join(400, "c%d TEXT"::formatted, ","));
         create("skewed", "id BIGINT, note TEXT");
         create("huge", "note TEXT");
-        cluster.sql("CREATE MATERIALIZED VIEW groups AS SELECT id, count(*) AS n FROM tall GROUP BY id");
-        cluster.sql("CREATE SEARCH INDEX notes ON skewed (note)");
+        rowsOf("CREATE MATERIALIZED VIEW IF NOT EXISTS groups AS SELECT id, count(*) AS n FROM tall GROUP BY id");
+        rowsOf("CREATE SEARCH INDEX IF NOT EXISTS notes ON skewed (note)");
         int tallRows = random.nextInt(300_000, 400_000);
         int sparseRows = random.nextInt(5_000, 8_000);
         int skewedRows = random.nextInt(8_000, 12_000);
@@ -133,8 +133,9 @@ class LeastNodeTest {
         assertThat(allRun()).isTrue();
     }
 
-    private void create(String table, String columns) throws IOException {
-        cluster.sql("CREATE TABLE %s (%s) WITH (partitions = 2)".formatted(table, columns));
+    /** DDL is refused if the controller takes 2 s to answer, as it may on a starved machine. */
+    private void create(String table, String columns) {
+        rowsOf("CREATE TABLE IF NOT EXISTS %s (%s) WITH (partitions = 2)".formatted(table, columns));
     }
 
     @SafeVarargs
@@ -166,10 +167,14 @@ class LeastNodeTest {
         written.add(new Written(table, answer.get("token").asText()));
     }
 
-    private void await(String stage, Written write) throws IOException {
-        ObjectNode request = Api.object().put("stage", stage);
+    /** An {@link Api} would first probe the nodes' health, and give busy ones too little time for that. */
+    private void await(String stage, Written write) {
+        ObjectNode request = Api.object().put("stage", stage).put("timeout_ms", 120_000);
         request.putArray("tokens").add(write.token());
-        cluster.api().post("/v1/wait", request);
+        HttpResponse<String> reply = send(request("n1", "/v1/wait")
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(request.toString())));
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
     }
 
     private QueryResult query(String sql) {

@@ -63,9 +63,9 @@ class BrokenConversationsTest {
         cluster = new InProcessCluster(
                 directory,
                 Map.of("node.stall_timeout", stallTimeout, "node.max_connections", Integer.toString(PLACES)));
-        cluster.sql(1, "CREATE TABLE notes (note TEXT) WITH (partitions = 3)");
-        cluster.sql(1, "CREATE TABLE still (n INTEGER) WITH (partitions = 3)");
-        cluster.sql(1, "CREATE TABLE numbers (n INTEGER) WITH (partitions = 1)");
+        cluster.createTable(1, "notes (note TEXT) WITH (partitions = 3)");
+        cluster.createTable(1, "still (n INTEGER) WITH (partitions = 3)");
+        cluster.createTable(1, "numbers (n INTEGER) WITH (partitions = 1)");
         cluster.write(1, "numbers", "", "{\"n\":1}".repeat(12)).ok();
     }
 

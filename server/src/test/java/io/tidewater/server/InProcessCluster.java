@@ -194,6 +194,15 @@ final class InProcessCluster implements AutoCloseable {
         return post(node, "/v1/sql", Map.of("sql", sql)).ok();
     }
 
+    /** For a test's scene. DDL is refused if the controller takes 2 s to answer, as it may on a starved machine. */
+    void createTable(int node, String definition) {
+        eventually(() -> {
+            Answer answer = post(node, "/v1/sql", Map.of("sql", "CREATE TABLE IF NOT EXISTS " + definition));
+            assertThat(answer.status()).as(answer.text()).isIn(200, 503, 504);
+            return answer.status() == 200;
+        });
+    }
+
     long metric(int node, String name) {
         return send(request(node, "/metrics"))
                 .text()

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -31,8 +32,8 @@ class RestoredCutTest {
     @BeforeAll
     static void restore(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, Map.of());
-        cluster.sql(0, "CREATE TABLE kept (id BIGINT) WITH (partitions = 3)");
-        cluster.sql(0, "CREATE TABLE lost (id BIGINT) WITH (partitions = 1)");
+        cluster.createTable(0, "kept (id BIGINT) WITH (partitions = 3)");
+        cluster.createTable(0, "lost (id BIGINT) WITH (partitions = 1)");
         write("kept", "durable");
         durableCut = cutOf(COUNT);
         post("/v1/wait", Map.of("tokens", List.of(durableCut), "stage", "durable"))
@@ -44,8 +45,8 @@ class RestoredCutTest {
             cluster.start(node);
             cluster.awaitServing(node);
         }
-        cutOfLostRows = cutOf("FROM lost");
-        cuts = List.of(cutOf(COUNT), replicatedWatermark());
+        cutOfLostRows = atStartRecords(1, () -> cutOf("FROM lost"));
+        cuts = List.of(atStartRecords(3, () -> cutOf(COUNT)), atStartRecords(3, RestoredCutTest::replicatedWatermark));
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
         for (String node : List.of("n1", "n2", "n3")) {
             PathUtils.deleteDirectory(directory.resolve(node));
@@ -139,9 +140,19 @@ class RestoredCutTest {
 
     @Test
     void theCutOfAShortReadNamesItsLastRowsToo() {
-        cluster.sql(0, "CREATE TABLE idle (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
+        cluster.createTable(0, "idle (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
 
         assertThat(Token.parse(cutOfAShortRead()).lastRows().values()).containsExactly(Position.NONE);
+    }
+
+    /** A watermark can still be from before the last failover, and replicas that are starved do not name last rows in time. */
+    private static String atStartRecords(int count, Supplier<String> tokens) {
+        String[] token = new String[1];
+        InProcessCluster.eventually(() -> {
+            token[0] = tokens.get();
+            return Token.parse(token[0]).lastRows().size() == count;
+        });
+        return token[0];
     }
 
     /** EXPLAIN reads no file, so it does without the store. */
