@@ -7,6 +7,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.commit.Witnesses;
+import io.tidewater.lake.seal.PendingSeals;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
@@ -55,6 +56,10 @@ final class TableRoles implements AutoCloseable {
                         Committer.DEFINE,
                         (request, _) -> committer(request.table().id())
                                 .submit(new Change.Define(request.table()), request.incarnation()));
+        PendingSeals.serve(node.peers(), tableId -> {
+            Attendance table = tables.get(tableId);
+            return table == null ? Long.MAX_VALUE : table.sealer().oldestBasis();
+        });
         gauge(
                 "lake_compaction_debt_bytes",
                 "Bytes in the merges that are due or running, for the tables that this node commits to",

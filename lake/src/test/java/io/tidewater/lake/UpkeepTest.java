@@ -13,7 +13,9 @@ import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
@@ -23,6 +25,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -224,6 +227,22 @@ class UpkeepTest {
         cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
         await("the held file has been seen again and again", () -> sweeps.get() >= 5);
         release.complete(null);
+
+        cluster.awaitDurable();
+        assertThat(cluster.currentFiles()).extracting(DataFile::key).contains(key);
+    }
+
+    @Test
+    void anUploadedSealThatWaitsForItsCommitterOutlastsSeveralSweeps() {
+        start(Tables.readings(3));
+        ClusterState right = cluster.state();
+        TablePlacement misled = new TablePlacement(right.table(Tables.ID).definition(), List.of(), "n2", 0);
+        cluster.node(1).cluster().publish(new ClusterState(0, 1, right.members(), Map.of(Tables.ID, misled)));
+        String key = holdAnUpload(CompletableFuture.completedFuture(null));
+        AtomicInteger sweeps = new AtomicInteger();
+        cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
+        await("the file has been seen again and again", () -> sweeps.get() >= 5);
+        cluster.publish();
 
         cluster.awaitDurable();
         assertThat(cluster.currentFiles()).extracting(DataFile::key).contains(key);

@@ -101,6 +101,11 @@ public final class SealQueue {
         return seals.isEmpty();
     }
 
+    /** Seals with lower IDs are done or lost. */
+    long firstPendingId() {
+        return seals.isEmpty() ? lastId + 1 : seals.getFirst().id;
+    }
+
     public boolean shouldTake(Load load, long nowMillis) {
         long waitingBytes =
                 load.tableBytes() - seals.stream().mapToLong(seal -> seal.bytes).sum();

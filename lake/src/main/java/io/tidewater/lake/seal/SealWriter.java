@@ -65,7 +65,6 @@ public final class SealWriter implements AutoCloseable {
         this.encoders = Threads.platform("lake-seal", encoderCount);
         this.places = new Semaphore(encoderCount + 1, true);
         this.maxRecords = Math.max(1, node.memory().stepBytes() / STEP_BYTES_PER_RECORD);
-        uploads.serveOn(node.peers());
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
@@ -152,7 +151,7 @@ public final class SealWriter implements AutoCloseable {
         Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
         while (true) {
             try {
-                return uploads.run(tableId, basis.getAsLong(), written.sizeBytes(), upload);
+                return uploads.run(tableId, written.sizeBytes(), upload);
             } catch (TidewaterException e) {
                 if (!e.code().isTransient() || !wanted.getAsBoolean()) {
                     throw e;

@@ -30,10 +30,12 @@ import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -72,6 +74,9 @@ public final class TableSealer implements AutoCloseable {
 
     /** Outcomes from other threads: at most a few for each seal in flight. */
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+
+    /** By the ID of a pending seal, the version that was known when it was taken. Only the task writes it. */
+    private final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
 
     private final AtomicBoolean hurried = new AtomicBoolean();
     private final AtomicBoolean idle = new AtomicBoolean();
@@ -124,6 +129,12 @@ public final class TableSealer implements AutoCloseable {
     /** Whether the catalog ends before rows that the log has had as durable. */
     public boolean hasGap() {
         return gap != null;
+    }
+
+    /** No seal that may still be committed has a file with a basis below this. */
+    public long oldestBasis() {
+        Map.Entry<Long, Long> oldest = bases.firstEntry();
+        return oldest == null ? Long.MAX_VALUE : oldest.getValue();
     }
 
     public void sealNow() {
@@ -222,6 +233,7 @@ public final class TableSealer implements AutoCloseable {
         watchForGap(root);
         int lost = queue.settle(root);
         lostSeals.add(lost);
+        bases.headMap(queue.firstPendingId()).clear();
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
             services.source().markDurable(tableId, root.ends());
             markedVersion = root.version();
@@ -314,6 +326,7 @@ public final class TableSealer implements AutoCloseable {
                 .mapToLong(TableSealer::sizeBytes)
                 .sum();
         long sealId = queue.taken(spans, bytes, Threads.nowMillis());
+        bases.put(sealId, knownVersion());
         revision = latest.definition().revision();
         if (unsealed.isCutShort() && bytes < services.settings().sealMaxBytes() / 2) {
             // What is left may never reach the size at which it would be due.

@@ -9,7 +9,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.seal.RunningUploads;
+import io.tidewater.lake.seal.PendingSeals;
 import io.tidewater.spi.task.Task;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -72,8 +72,7 @@ final class Sweeper implements AutoCloseable {
             // object.
             condemnBelow = Math.min(
                     condemnBelow,
-                    RunningUploads.oldestBasis(
-                            duty.node().peers(), duty.cluster().state(), duty.tableId()));
+                    PendingSeals.oldestBasis(duty.node().peers(), duty.cluster().state(), duty.tableId()));
         }
         suspects = unnamed;
         if (version.version() != sweptVersion) {

@@ -41,12 +41,12 @@ class UploadTurnsTest {
     void smallUploadsWaitOnlyForLateOnesOfTheirOwnTable() throws InterruptedException {
         RunningUploads uploads = new RunningUploads(nowMillis::get);
         List<CompletableFuture<Void>> ends = new ArrayList<>();
-        ends.add(upload("large", work -> uploads.run(3, 0, 20 << 20, work)));
-        ends.add(upload("late", work -> uploads.run(1, 0, 1 << 20, work)));
+        ends.add(upload("large", work -> uploads.run(3, 20 << 20, work)));
+        ends.add(upload("late", work -> uploads.run(1, 1 << 20, work)));
         nowMillis.set(60_000);
-        ends.add(upload("next", work -> uploads.run(1, 0, 1 << 20, work)));
-        ends.add(upload("tiny", work -> uploads.run(1, 0, 1 << 10, work)));
-        ends.add(upload("another table's", work -> uploads.run(2, 0, 1 << 20, work)));
+        ends.add(upload("next", work -> uploads.run(1, 1 << 20, work)));
+        ends.add(upload("tiny", work -> uploads.run(1, 1 << 10, work)));
+        ends.add(upload("another table's", work -> uploads.run(2, 1 << 20, work)));
         assertThat(started).containsExactly("large", "late", "tiny", "another table's");
 
         ends.get(1).complete(null);
