@@ -1,9 +1,12 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
@@ -31,10 +35,13 @@ final class ParquetRecords implements Records {
     private final ResultSet rows;
     private final List<String> names = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
+    /** If there is one, it is the last column. */
+    private FrameMetadata.@Nullable RangeIndex rangeIndex;
+
     private long rowNumber;
     private boolean ended;
 
-    ParquetRecords(Path given, LoadOptions options) throws IOException {
+    ParquetRecords(Path given, LoadOptions options, @Nullable Schema schema) throws IOException {
         // Parquet is read from its end, so a gzipped file is unpacked first.
         unpacked = Records.isGzipped(given);
         file = unpacked ? Files.createTempFile("tidewater-", ".parquet") : given;
@@ -65,7 +72,14 @@ final class ParquetRecords implements Records {
                     texts.add(asText(columns.getColumnTypeName(column)).formatted(Identifiers.quote(names.getLast())));
                 }
             }
-            refuseWideDecimals(options);
+            try {
+                refuseWideDecimals(options);
+                readFrameMetadata(options, schema);
+                verifyPages();
+            } catch (IOException e) {
+                close();
+                throw e;
+            }
             rows = select(String.join(", ", texts), "");
         } catch (SQLException e) {
             throw unreadable(e);
@@ -87,10 +101,73 @@ final class ParquetRecords implements Records {
                 }
                 int digits = fields.getInt(3);
                 if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
-                    close();
                     throw new IOException(
                             "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
                                     .formatted(column, digits, MAX_DECIMAL_DIGITS));
+                }
+            }
+        }
+    }
+
+    private void readFrameMetadata(LoadOptions options, @Nullable Schema schema) throws SQLException, IOException {
+        for (byte[] arrow : metadata("ARROW:schema")) {
+            for (String column : FrameMetadata.countsOfUnits(arrow)) {
+                if (!options.skips(column)) {
+                    throw new IOException(
+                            "its schema, column %s: a period or duration would lose its unit; write it as text, a date or a number, or leave it out with --skip"
+                                    .formatted(column));
+                }
+            }
+        }
+        for (byte[] pandas : metadata("pandas")) {
+            Optional<FrameMetadata.RangeIndex> index = FrameMetadata.rangeIndex(pandas);
+            if (index.isPresent() && !options.skips(index.get().name())) {
+                addIndex(index.get(), schema);
+            }
+        }
+    }
+
+    /** As with a folder, it counts unless the file has that column itself or the table lacks it. */
+    private void addIndex(FrameMetadata.RangeIndex index, @Nullable Schema schema) throws SQLException, IOException {
+        Predicate<String> isMeant =
+                other -> other.equalsIgnoreCase(index.name()) || ColumnNames.areAlike(index.name(), other);
+        if (names.stream().anyMatch(isMeant)
+                || (schema != null
+                        && schema.columns().stream().map(Column::name).noneMatch(isMeant))) {
+            return;
+        }
+        try (ResultSet count = query("SELECT num_rows FROM parquet_file_metadata(?)")) {
+            if (count.next() && count.getLong(1) != index.size()) {
+                throw new IOException(
+                        "it has only some rows of a DataFrame, and not their index %s; write it after reset_index(), or leave that out with --skip"
+                                .formatted(index.name()));
+            }
+        }
+        rangeIndex = index;
+        names.add(index.name());
+        types.add(ColumnType.BIGINT);
+    }
+
+    private List<byte[]> metadata(String key) throws SQLException {
+        List<byte[]> values = new ArrayList<>();
+        try (ResultSet found =
+                query("SELECT value FROM parquet_kv_metadata(?) WHERE key = '%s' AND value <> ''".formatted(key))) {
+            while (found.next()) {
+                values.add(found.getBytes(1));
+            }
+        }
+        return values;
+    }
+
+    private void verifyPages() throws SQLException, IOException {
+        try (SeekableByteChannel bytes = Files.newByteChannel(file);
+                ResultSet chunks = query("""
+                        SELECT path_in_schema, least(nullif(dictionary_page_offset, 0), data_page_offset), total_compressed_size
+                        FROM parquet_metadata(?) WHERE num_values > 0""")) {
+            while (chunks.next()) {
+                if (!ParquetPages.areWhole(bytes, chunks.getLong(2), chunks.getLong(3))) {
+                    throw new IOException("it is damaged: a page of column %s does not match its checksum"
+                            .formatted(chunks.getString(1)));
                 }
             }
         }
@@ -137,7 +214,9 @@ final class ParquetRecords implements Records {
             }
             @Nullable String[] values = new String[names.size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] = rows.getString(index + 1);
+                values[index] = rangeIndex != null && index == values.length - 1
+                        ? Long.toString(rangeIndex.start() + rowNumber * rangeIndex.step())
+                        : rows.getString(index + 1);
             }
             return new Row(Arrays.asList(values), this::form, "row", ++rowNumber);
         } catch (SQLException e) {

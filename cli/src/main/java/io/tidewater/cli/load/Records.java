@@ -43,7 +43,7 @@ interface Records extends AutoCloseable {
     static Records open(Path file, LoadOptions options, @Nullable Schema schema) throws IOException {
         String name = file.getFileName().toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
         Records own = name.endsWith(".parquet")
-                ? new ParquetRecords(file, options)
+                ? new ParquetRecords(file, options, schema)
                 : name.matches(".*\\.(json|jsonl|ndjson)")
                         ? new JsonRecords(file)
                         : new CsvRecords(file, options, schema);

@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.TextValues;
 import io.tidewater.sql.tree.TypeNames;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -160,6 +162,36 @@ class FaithfulLoadTest {
     }
 
     @Test
+    void anIndexThatPandasKeepsInTheMetadataIsAColumn() throws IOException {
+        Path file = sample("range-index");
+
+        assertThat(load(file, "meter_id BIGINT, wh INT", null)).isEqualTo("105,1¶103,2¶101,3");
+        assertThat(load(file, null, null)).isEqualTo("1,105¶2,103¶3,101");
+        assertThat(load(file, "wh INT", null)).isEqualTo("1¶2¶3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "range-index-of-more-rows, not their index meter_id",
+        "periods, column month: a period or duration",
+        "durations, column took: a period or duration"
+    })
+    void aFrameWhoseValuesTheFileDoesNotShowIsRefused(String name, String message) {
+        assertThatThrownBy(() -> load(sample(name), null, null)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"night, kind", "third, note"})
+    void aParquetPageMustMatchItsChecksum(String value, String column) throws IOException {
+        Path file = sample("checksums");
+        assertThat(load(file, null, null)).isEqualTo("day,first¶night,second¶day,third");
+
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace(value, "other"), ISO_8859_1);
+
+        assertThatThrownBy(() -> load(file, null, null)).hasMessageContaining("a page of column " + column);
+    }
+
+    @Test
     void foldersGiveTheColumnsThatTheFileLacks() throws IOException {
         Path file = write(
                 "run=1/day=2027-03-01/zone=__HIVE_DEFAULT_PARTITION__/n=5/part.jsonl", "{\"n\": 6, \"more\": [1.50]}");
@@ -171,6 +203,12 @@ class FaithfulLoadTest {
         Path file = directory.resolve(name);
         Files.createDirectories(file.getParent());
         return Files.writeString(file, content.replace('¶', '\n') + "\n");
+    }
+
+    private Path sample(String name) throws IOException {
+        try (InputStream bytes = requireNonNull(getClass().getResourceAsStream("/parquet/" + name + ".parquet"))) {
+            return Files.write(directory.resolve(name + ".parquet"), bytes.readAllBytes());
+        }
     }
 
     private Path parquet(String select) throws SQLException {

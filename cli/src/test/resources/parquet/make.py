@@ -1,0 +1,21 @@
+"""Writes the files in this folder, which have what DuckDB cannot write. Run it here."""
+
+import pandas
+import pyarrow
+from pyarrow import parquet
+
+readings = pandas.DataFrame({"wh": [1, 2, 3]}, pandas.RangeIndex(105, 100, -2, name="meter_id"))
+readings.to_parquet("range-index.parquet")
+parquet.write_table(pyarrow.Table.from_pandas(readings)[1:], "range-index-of-more-rows.parquet")
+pandas.DataFrame({"month": pandas.period_range("2027-01", periods=2, freq="M")}).to_parquet("periods.parquet")
+parquet.write_table(pyarrow.table({"took": pyarrow.array([5], "duration[ms]")}), "durations.parquet")
+parquet.write_table(
+    pyarrow.table({"kind": ["day", "night", "day"], "note": ["first", "second", "third"]}),
+    "checksums.parquet",
+    write_page_checksum=True,
+    use_dictionary=["kind"],
+    compression="none",
+    write_statistics=False,
+    data_page_size=1,
+    write_batch_size=1,
+)
