@@ -259,13 +259,19 @@ public final class WriteGateway implements RowWriter {
                     if (failure == null) {
                         return ack.withLevel(level);
                     }
-                    Problem cause = TidewaterException.from(failure).problem();
-                    String message = "The rows are %s but not yet %s; wait on the token or retry. %s"
-                            .formatted(ack.level().label(), level.label(), cause.message());
-                    throw Problem.of(cause.code(), message)
-                            .withWritten(ack.level(), ack.token())
+                    throw shortOf(level, ack, TidewaterException.from(failure).problem())
                             .toException();
                 });
+    }
+
+    /** What to say of a written batch that was not seen to reach its level. */
+    static Problem shortOf(Level level, WriteAck ack, Problem cause) {
+        if (cause.code() == ErrorCode.POSITION_LOST) {
+            return cause.withOutcome(Outcome.NOT_WRITTEN);
+        }
+        String message = "The rows are %s but not yet %s; wait on the token or retry. %s"
+                .formatted(ack.level().label(), level.label(), cause.message());
+        return Problem.of(cause.code(), message).withWritten(ack.level(), ack.token());
     }
 
     /** Rows can have waited long since their request was let in, as in a COPY, so the lease is checked again. */

@@ -81,6 +81,17 @@ class WriteGatewayTest {
         assertThat(attempts).hasValue(0);
     }
 
+    @Test
+    void rowsThatAreLostOnTheirWayToTheStoreAreNotCalledWritten() {
+        WriteAck ack = new WriteAck(Level.REPLICATED, 1, 0, 1, 1, false);
+
+        Problem lost = WriteGateway.shortOf(Level.DURABLE, ack, Problem.of(ErrorCode.POSITION_LOST, "Lost"));
+        Problem late = WriteGateway.shortOf(Level.DURABLE, ack, Problem.of(ErrorCode.TIMEOUT, "Late"));
+
+        assertThat(lost.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+        assertThat(late.outcome()).isEqualTo(Outcome.WRITTEN);
+    }
+
     private CompletableFuture<WriteAck> write(long hintMillis) {
         return write(TABLE, hintMillis, 120_000);
     }
