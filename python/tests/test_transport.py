@@ -2,6 +2,9 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pytest
+
+from tidewater import Client
 from tidewater.transport import Transport
 
 
@@ -11,6 +14,7 @@ class SlowReader(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
         self.send_response(200)
         self.end_headers()
+        self.wfile.write(b"{}")
 
 
 def test_a_large_body_may_take_long_to_send():
@@ -19,3 +23,38 @@ def test_a_large_body_may_take_long_to_send():
         transport = Transport([f"http://127.0.0.1:{server.server_port}"], None, None)
 
         assert transport.send("/", 120, bytes(32 << 20)).status == 200
+
+
+def serve(*answers):
+    """Gives each request the next answer's bytes, and closes its connection."""
+    left = list(answers)
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.wfile.write(left.pop(0))
+
+    server = HTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=lambda: [server.handle_request() for _ in answers], daemon=True).start()
+    return server
+
+
+def whole(body, status=b"200 OK"):
+    return b"HTTP/1.0 %b\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body)
+
+
+@pytest.mark.parametrize("status", [b"200 OK", b"503 Service Unavailable"])
+def test_an_answer_that_is_cut_anywhere_is_asked_for_again(status):
+    answer = whole(b"{}", status)
+    for length in range(len(answer)):
+        with serve(answer[:length], whole(b'{"n": 1}')) as server:
+            assert Transport([f"http://127.0.0.1:{server.server_port}"], None, None).call("/", 120, {}) == {"n": 1}
+
+
+def test_an_insert_lists_the_partitions_that_it_read_at_an_older_position():
+    with serve(whole(b'{"token": "t", "behind": [{"table": "readings", "partition": 3}]}')) as server:
+        result = Client(f"http://127.0.0.1:{server.server_port}").query(
+            "INSERT INTO bills FROM readings", stale_ok=True
+        )
+
+    assert result.behind == [("readings", 3)]

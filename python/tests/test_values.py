@@ -1,7 +1,11 @@
 """A producer stores a value as it was given, or refuses it."""
 
+import datetime
+import math
+
 import numpy
 import pandas
+import pyarrow
 import pytest
 
 from tidewater import TidewaterError
@@ -101,3 +105,50 @@ def test_whole_numbers_beside_a_null_keep_their_digits_in_pandas(client):
     assert int(frame.icc[0]) == 8949020000012345671
     assert frame.icc.isna().tolist() == [False, True]
     assert frame.n.dtype == numpy.int32
+
+
+def test_an_index_that_arrow_has_only_in_its_metadata_is_not_dropped(client, table):
+    client.query(f"CREATE TABLE {table} (meter_id BIGINT, wh BIGINT)")
+    producer = client.producer(table)
+    frame = pandas.DataFrame({"wh": [1, 2]}, pandas.RangeIndex(101, 105, 2, name="meter_id"))
+
+    producer.write(pyarrow.Table.from_pandas(frame, preserve_index=True))
+    producer.write(pyarrow.RecordBatch.from_pandas(frame[:1].rename_axis("line")))
+    with pytest.raises(TidewaterError, match="index meter_id"):
+        producer.write(pyarrow.Table.from_pandas(frame))
+
+    rows = client.query(f"FROM {table} ORDER BY _position").to_dicts()
+    assert [tuple(row.values()) for row in rows] == [(101, 1), (103, 2), (None, 1)]
+
+
+@pytest.mark.parametrize("dtype", ["object", "category"])
+def test_a_time_among_dates_keeps_its_time_of_day(client, table, dtype):
+    client.query(f"CREATE TABLE {table} (day DATE, ts TIMESTAMP)")
+    producer = client.producer(table)
+    day, noon = datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 6, 12)
+    mixed = pandas.Series([day, pandas.NaT, noon], dtype=dtype)
+
+    with pytest.raises(TidewaterError, match="column day"):
+        producer.write(pandas.DataFrame({"day": mixed}))
+    producer.write(pandas.DataFrame({"ts": mixed, "day": [day, pandas.NaT, datetime.datetime(2027, 1, 6)]}))
+
+    rows = client.query(f"FROM {table} ORDER BY _position").to_dicts()
+    assert [tuple(row.values()) for row in rows] == [
+        (day, datetime.datetime(2027, 1, 5)),
+        (None, None),
+        (noon.date(), noon),
+    ]
+
+
+def test_a_parameter_may_be_infinite_or_no_number(client, table):
+    client.query(f"CREATE TABLE {table} (n BIGINT, kwh DOUBLE) WITH (key = 'n')")
+    client.query(f"INSERT INTO {table} VALUES (1, $1), (2, $2), (3, 0.5)", [math.inf, math.nan])
+
+    def found(condition, *params):
+        return client.query(f"SELECT n FROM {table} WHERE {condition} ORDER BY n", params).arrow["n"].to_pylist()
+
+    assert found("kwh > $1 AND kwh < $2", -math.inf, math.inf) == [3]
+    assert found("n < $1", math.inf) == [1, 2, 3]
+    assert found("n = $1", math.inf) == []
+    assert found("kwh = ANY($1)", [math.inf, 0.5]) == [1, 3]
+    assert found("isnan(kwh)") == [2]

@@ -106,10 +106,10 @@ class Client:
         )
         if response.headers["Content-Type"] == "application/json":
             write = json.loads(response.data)
-            return Result(pyarrow.Table.from_pylist([write]), write["token"], [])
+            return Result(pyarrow.Table.from_pylist([write]), write["token"], _partitions(write.get("behind", [])))
         table = pyarrow.ipc.open_stream(response.data).read_all()
         metadata = table.schema.metadata
-        behind = [(late["table"], late["partition"]) for late in json.loads(metadata[b"tidewater.behind"])]
+        behind = _partitions(json.loads(metadata[b"tidewater.behind"]))
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
 
     def follow(
@@ -145,6 +145,10 @@ class Client:
 
 def _path(table: str) -> str:
     return f"/v1/tables/{quote(table, safe='')}"
+
+
+def _partitions(behind: list[dict[str, Any]]) -> list[tuple[str, int]]:
+    return [(late["table"], late["partition"]) for late in behind]
 
 
 def _texts(tokens: Tokens) -> list[str]:

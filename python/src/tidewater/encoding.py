@@ -5,7 +5,7 @@ import datetime
 import decimal
 import json
 import uuid
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import pyarrow
@@ -88,10 +88,40 @@ def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
     return frame.reset_index(level=named) if named else frame
 
 
-def to_sequence(rows: Rows) -> Sliceable:
+def _from_frame(frame: "pandas.DataFrame") -> pyarrow.Table:
+    """Arrow takes a column that begins with a date for one of dates, and would drop the time of a later datetime."""
+    table = pyarrow.Table.from_pandas(frame, preserve_index=False)
+    for index, field in enumerate(table.schema):
+        kind = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
+        values = frame.iloc[:, index] if pyarrow.types.is_date(kind) else []
+        if any(map(_has_time, values)):
+            times = [_as_time(value) if isinstance(value, datetime.date) else None for value in values]
+            table = table.set_column(index, field.name, pyarrow.array(times, from_pandas=True))
+    return table
+
+
+def _as_time(day: datetime.date) -> datetime.datetime:
+    return day if isinstance(day, datetime.datetime) else datetime.datetime.combine(day, datetime.time())
+
+
+def _has_time(value: object) -> bool:
+    return isinstance(value, datetime.datetime) and not is_missing(value) and value != _as_time(value.date())
+
+
+def _refuse_lost_index(schema: pyarrow.Schema, is_column: Callable[[str], bool]) -> None:
+    """Arrow keeps a DataFrame's evenly spaced index only in its metadata, which does not follow a sort or a filter."""
+    for index in (schema.pandas_metadata or {}).get("index_columns", []):
+        name = index.get("name") if isinstance(index, dict) else None
+        if isinstance(name, str) and name.lower() not in map(str.lower, schema.names) and is_column(name):
+            message = f"The index {name} is not among the columns; use from_pandas(frame, preserve_index=True)"
+            raise TidewaterError("INVALID_ROW", message, outcome="not_written")
+
+
+def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
     if hasattr(rows, "to_parquet"):
-        return pyarrow.Table.from_pandas(_with_index(cast("pandas.DataFrame", rows)), preserve_index=False)
+        return _from_frame(_with_index(cast("pandas.DataFrame", rows)))
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
+        _refuse_lost_index(rows.schema, is_column)
         return rows
     return [rows] if isinstance(rows, Mapping) else list(rows)
 

@@ -114,7 +114,9 @@ class Producer:
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
-        whole = to_sequence(rows)
+        whole = to_sequence(
+            rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
+        )
         write = _Write(level, [whole])
         while self._bookmark.inherited and (
             bookmark := self._bookmark.repeating(rest := whole[write.rows_written :], self._readings)

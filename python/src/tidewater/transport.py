@@ -79,6 +79,12 @@ class Transport:
                 ) from error
             outcome = "not_written" if isinstance(error, urllib3.exceptions.ConnectTimeoutError) else "unknown"
             raise TidewaterError("UNAVAILABLE", f"No whole answer from {base}: {error}", outcome=outcome) from error
+        if not response.data:
+            # Every answer has a body, but http.client takes a connection that closes inside the head for one without.
+            self._move_on(base)
+            raise TidewaterError(
+                "UNAVAILABLE", f"No whole answer from {base}, with status {response.status}", outcome="unknown"
+            )
         if response.status == 200:
             return response
         if response.status >= 500:

@@ -1,14 +1,24 @@
 package io.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.Http;
 import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,18 +61,52 @@ final class FollowCommand extends Subcommand {
                 .put("follow", level)
                 .put("since", since);
         for (long left = lines; left > 0; ) {
-            String text;
-            try (InputStream body = api.postForStream("/v1/sql", request).body()) {
-                text = new String(body.readAllBytes(), UTF_8);
-            }
-            JsonNode answer = Http.JSON.readTree(text);
-            request.set("since", answer.get("cut"));
-            if (!answer.path("rows").isEmpty()) {
-                // The node's own text, so that every value keeps its spelling. JSON has no line break within a value.
-                out().println(text.replace("\n", ""));
-                left--;
+            // A line is printed only once it is whole, and may hold more rows than memory does.
+            try (FileChannel answer =
+                    FileChannel.open(Files.createTempFile("tidewater-", ".json"), READ, WRITE, DELETE_ON_CLOSE)) {
+                try (InputStream body = api.postForStream("/v1/sql", request).body()) {
+                    body.transferTo(Channels.newOutputStream(answer));
+                }
+                if (advance(request, fromStart(answer))) {
+                    printAsLine(fromStart(answer));
+                    left--;
+                }
             }
         }
         return 0;
+    }
+
+    /** Makes the request go on from the answer's cut, and says whether the answer has rows. */
+    private static boolean advance(ObjectNode request, Reader answer) throws IOException {
+        boolean hasRows = false;
+        try (JsonParser json = Http.JSON.createParser(answer)) {
+            json.nextToken();
+            while (json.nextToken() == JsonToken.FIELD_NAME) {
+                String name = json.currentName();
+                json.nextToken();
+                if (name.equals("cut")) {
+                    request.put("since", json.getText());
+                }
+                while (name.equals("rows") && json.nextToken() == JsonToken.START_ARRAY) {
+                    hasRows = true;
+                    json.skipChildren();
+                }
+                json.skipChildren();
+            }
+        }
+        return hasRows;
+    }
+
+    /** The node's own text, so that every value keeps its spelling. JSON has no line break within a value. */
+    private void printAsLine(Reader answer) throws IOException {
+        char[] part = new char[1 << 16];
+        for (int count = answer.read(part); count >= 0; count = answer.read(part)) {
+            out().print(new String(part, 0, count).replace("\n", ""));
+        }
+        out().println();
+    }
+
+    private static Reader fromStart(FileChannel file) throws IOException {
+        return new InputStreamReader(CloseShieldInputStream.wrap(Channels.newInputStream(file.position(0))), UTF_8);
     }
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,16 +46,8 @@ class BrokenStreamsTest {
     @EnabledOnOs(OS.LINUX)
     @ValueSource(strings = {"sql,SELECT 1,--format=csv", "sql,SELECT 1", "follow,t,--lines=3"})
     void aFullDiskEndsTheCommand(String arguments) throws Exception {
-        List<String> java = List.of(
-                Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Tidewater.class.getName());
-        Process command = new ProcessBuilder(
-                        Stream.concat(java.stream(), Stream.of((arguments + "," + url()).split(",")))
-                                .toList())
-                .redirectOutput(new File("/dev/full"))
-                .start();
+        Process command =
+                inSmallJvm(arguments).redirectOutput(new File("/dev/full")).start();
 
         assertThat(new String(command.getErrorStream().readAllBytes(), UTF_8)).containsOnlyOnce("could not be written");
         assertThat(command.waitFor()).isEqualTo(1);
@@ -80,6 +71,41 @@ class BrokenStreamsTest {
 
         assertThat(result.err()).isEmpty();
         assertThat(result.out().strip().equals(answer)).isTrue();
+    }
+
+    @Test
+    void followPrintsMoreRowsThanItsMemoryHolds() throws Exception {
+        answer = ANSWER.replace("[[1]]", "[" + "[1234567],".repeat(5_000_000) + "[1]]");
+
+        Process command =
+                inSmallJvm("follow,t,--lines=1").redirectErrorStream(true).start();
+
+        assertThat(new String(command.getInputStream().readAllBytes(), UTF_8)
+                        .strip()
+                        .equals(answer))
+                .isTrue();
+        assertThat(command.waitFor()).isZero();
+    }
+
+    @Test
+    void anInsertNamesThePartitionsThatItReadAtAnOlderPosition() {
+        answer = """
+                {"token": "t", "rows": 1, "level": "replicated", "behind": [{"table": "readings", "partition": 3}]}""";
+
+        TestCluster.Result result = TestCluster.run("sql", "INSERT INTO bills FROM readings", "--stale-ok", url());
+
+        assertThat(result.err()).contains("Partition 3 of readings was read at an older position");
+    }
+
+    private ProcessBuilder inSmallJvm(String arguments) {
+        Stream<String> java = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-Xmx48m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Tidewater.class.getName());
+        return new ProcessBuilder(Stream.concat(java, Stream.of((arguments + "," + url()).split(",")))
+                .toList());
     }
 
     private String url() {

@@ -76,10 +76,10 @@ public final class StatementRunner {
                             answer.path("level").asText(),
                             time,
                             answer.path("token").asText()));
-            return;
+        } else {
+            lastCut = answer.path("cut").asText();
+            err.println((answer.path("columns").isEmpty() ? "Done" : count) + time);
         }
-        lastCut = answer.path("cut").asText();
-        err.println((answer.path("columns").isEmpty() ? "Done" : count) + time);
         for (JsonNode laggard : answer.path("behind")) {
             err.println("Partition %s of %s was read at an older position: %s"
                     .formatted(
