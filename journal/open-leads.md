@@ -11,6 +11,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Watermarks | If a view has failed on a row, its partition's watermark is `null` under every later leader. A view that is dropped and made again under its name starts a new watermark | Reading |
 | Values | On the PostgreSQL port an untyped parameter is text in a UNION whose other side names an outer query's column, `interval '03:00:00 ago'` is positive, and an unknown word after a time is dropped for a TIMESTAMP | Seen once |
+| Values | `sql --format csv` has no place for the stale partitions of a `stale_ok` SELECT. A Parquet file that was sorted in Arrow after `from_pandas` has a stale range index, which `load` gives as pandas would | Reading |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
 | Controller | A running leader's closed Raft segment that is damaged on disk may keep a lagging voter out until the next snapshot. The lag would show | Reading |

@@ -152,3 +152,12 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
     assert found("n = $1", math.inf) == []
     assert found("kwh = ANY($1)", [math.inf, 0.5]) == [1, 3]
     assert found("isnan(kwh)") == [2]
+
+
+def test_expected_failure_of_a_bytes_parameter_that_is_inserted_into_text(client, table):
+    """A write refuses bytes for a TEXT column, and so should this."""
+    client.query(f"CREATE TABLE {table} (note TEXT)")
+
+    client.query(f"INSERT INTO {table} VALUES ($1)", [b"ab"])
+
+    assert client.query(f"SELECT note FROM {table}").to_dicts() == [{"note": r"\x61\x62"}]
