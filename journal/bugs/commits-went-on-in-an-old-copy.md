@@ -26,4 +26,4 @@ Stopping every table when one has gone back was rejected, since one bad pointer 
 
 **What no fix reaches.** If every node that saw the lost commits is down or has lost that count, nothing in the cluster knows of them.
 
-**Test.** `OldCopyTest`.
+**Test.** `OldCopyTest`. Its expected failure shows what no fix reaches.

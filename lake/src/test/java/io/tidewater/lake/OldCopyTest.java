@@ -126,6 +126,24 @@ class OldCopyTest {
         assertRefusedUntilPutRight();
     }
 
+    /** A known issue: the row should wait for the right store, but no running node knows that this one has gone back. */
+    @Test
+    void expectedFailureOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
+        cluster.store.put(POINTER, old, deadline());
+        cluster.kill(0);
+        cluster.kill(1);
+        Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        cluster.launch(0);
+        cluster.node(0).leader().led.add(1);
+        cluster.publish();
+
+        cluster.write(1, 7);
+        cluster.sealNow();
+
+        await("the row is durable", () -> cluster.node(0).leader().backlogBytes(Tables.ID) == 0);
+        assertThat(cluster.store.bytes(POINTER)).isNotEqualTo(old);
+    }
+
     @Test
     void aDefinitionStaysOutOfAnOldCopyAndHoldsUpNoOther() {
         cluster.store.put(POINTER, old, deadline());

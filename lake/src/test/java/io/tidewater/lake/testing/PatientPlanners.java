@@ -11,13 +11,17 @@ import java.lang.reflect.Proxy;
 final class PatientPlanners {
     private static final long TIMEOUT_MILLIS = 60_000;
 
+    /** A node that would give up sooner is left to do so, where tests can see it. */
+    private static final long LEAST_OWN_MILLIS = 5_000;
+
     private PatientPlanners() {}
 
     static NodeContext of(NodeContext node) {
         InvocationHandler patient = (_, called, arguments) -> {
             if (called.getName().equals("call")
                     && arguments[1] instanceof Method<?, ?> method
-                    && method.name().equals("lake.prune")) {
+                    && method.name().equals("lake.prune")
+                    && (long) arguments[3] >= LEAST_OWN_MILLIS) {
                 arguments[3] = TIMEOUT_MILLIS;
             }
             try {
