@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
@@ -54,6 +55,32 @@ class FailoverTest extends ClusterFixture {
                     "it is up again",
                     () -> nodes.cluster(leader).state().members().get(cut).state() == Member.State.UP);
             assertThat(nodes.leader()).isEqualTo(leader);
+        }
+    }
+
+    @Test
+    void aNodeReplacedForItsBrokenLinksGetsNothingBackUntilTheyWork() throws IOException, InterruptedException {
+        nodes.set("cluster.replace_after", "500ms");
+        ClusterState before = startWithTable();
+        List<String> peers = List.of("n4", "n5");
+        nodes.start(peers);
+        peers.forEach(id -> get(nodes.cluster(id).refresh(soon())));
+        String cut = nodes.votersOtherThan(nodes.leader()).getFirst();
+        BooleanSupplier holds = () -> Tables.assignments(nodes.cluster("n4").state())
+                .anyMatch(assignment -> assignment.replicas().contains(cut));
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            peers.forEach(id -> nodes.misdirect(id, cut, "127.0.0.1:" + silent.getLocalPort()));
+            await("it is replaced", () -> {
+                peers.forEach(id -> nodes.cluster(id).suspect(cut));
+                return !holds.getAsBoolean();
+            });
+
+            Thread.sleep(4_000);
+            assertThat(holds.getAsBoolean()).isFalse();
+
+            peers.forEach(
+                    id -> nodes.misdirect(id, cut, before.members().get(cut).nativeAddress()));
+            await("it holds replicas again", holds);
         }
     }
 

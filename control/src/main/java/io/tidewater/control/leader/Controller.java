@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -377,7 +378,8 @@ public final class Controller {
             }
             planner.relieve();
         }
-        planner.awaitedForZones()
+        List<Member> cut = roster.hasSuspicions() ? planner.cutFromLeaders() : List.of();
+        Stream.concat(planner.awaitedForZones().stream(), cut.stream())
                 .forEach(member -> draft.members().put(member.id(), Members.with(member, member.state(), false)));
         return awaited;
     }

@@ -41,6 +41,7 @@ final class Roster implements Health {
     private final Dispatch dispatch;
     private final NavigableMap<String, Contact> contacts = new TreeMap<>();
     private final Suspicions suspicions = new Suspicions();
+    private final Outcasts outcasts;
 
     /** Runs that have just registered, and so are known to be alive before their first report. */
     private final Set<String> newcomers = new HashSet<>();
@@ -61,6 +62,7 @@ final class Roster implements Health {
         this.state = state;
         this.timing = timing;
         this.effects = effects;
+        this.outcasts = new Outcasts(timing.replaceAfterMillis());
         this.feed = new Feed(state);
         this.dispatch = new Dispatch(feed, nowMillis);
         this.nowMillis = nowMillis;
@@ -131,6 +133,7 @@ final class Roster implements Health {
 
     void syncAll() {
         shareExtraTime();
+        outcasts.update(suspicions.cuts(this::areCut), nowMillis);
         quiet = true;
         contacts.forEach((nodeId, contact) -> {
             boolean wasDown = contact.isDown();
@@ -287,7 +290,7 @@ final class Roster implements Health {
 
     @Override
     public boolean isSteady(String nodeId) {
-        return matches(nodeId, contact -> contact.isSteady(nowMillis));
+        return matches(nodeId, contact -> contact.isSteady(nowMillis)) && !outcasts.contains(nodeId);
     }
 
     @Override
@@ -309,7 +312,8 @@ final class Roster implements Health {
 
     @Override
     public boolean isLost(String nodeId) {
-        return matches(nodeId, contact -> contact.isDownFor(timing.replaceAfterMillis(), nowMillis));
+        return matches(nodeId, contact -> contact.isDownFor(timing.replaceAfterMillis(), nowMillis))
+                || outcasts.isLost(nodeId, nowMillis);
     }
 
     @Override

@@ -2,8 +2,11 @@ package io.tidewater.control.leader;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** What the nodes say of their silent replica peers, and which of that means a broken link. */
 final class Suspicions {
@@ -48,6 +51,20 @@ final class Suspicions {
         long one = ageMillis(nodeId, otherId, atMillis);
         long other = ageMillis(otherId, nodeId, atMillis);
         return Math.max(one, other) >= (Math.min(one, other) >= 0 ? MUTUAL_MILLIS : ONE_SIDED_MILLIS);
+    }
+
+    /** For each node, the others that it suspects or is suspected by, and is cut from. */
+    Map<String, Set<String>> cuts(BiPredicate<String, String> areCut) {
+        Map<String, Set<String>> cuts = new HashMap<>();
+        byReporter.forEach((reporter, suspects) -> {
+            for (String suspect : suspects.keySet()) {
+                if (areCut.test(reporter, suspect)) {
+                    cuts.computeIfAbsent(reporter, _ -> new HashSet<>()).add(suspect);
+                    cuts.computeIfAbsent(suspect, _ -> new HashSet<>()).add(reporter);
+                }
+            }
+        });
+        return cuts;
     }
 
     /** Negative if there was no such suspicion then. */

@@ -71,6 +71,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** After this long without the controller's answer, a read asks the store about floors too. */
     private static final long REFRESH_PATIENCE_MILLIS = 500;
 
+    /** Well within the time that a suspicion lasts. */
+    private static final long RECHECK_MILLIS = 400;
+
     private static final long FETCH_MILLIS = 2_000;
     private static final long POLL_MILLIS = 5;
 
@@ -481,7 +484,23 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private Report report() {
         nudged.set(false);
-        return read(current -> current.report(nowMillis()));
+        Report report = read(current -> current.report(nowMillis()));
+        report.suspects().forEach(this::recheck);
+        return report;
+    }
+
+    /** The log stops pinging a node that has lost its replicas. Were its broken link forgotten, it would get them back. */
+    private void recheck(String suspect) {
+        ControlState state = published;
+        Member member = state.members().get(suspect);
+        if (member != null && member.state().isRunning() && !state.ring().contains(suspect)) {
+            peers.call(suspect, ControlProtocol.GREET, Empty.VALUE, RECHECK_MILLIS)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            suspect(suspect);
+                        }
+                    });
+        }
     }
 
     private void apply(List<byte[]> encoded) {

@@ -171,7 +171,8 @@ final class Balancer {
 
     /**
      * The replicas that stay must be caught up: they are the quorum of the old set and of the new. One that is gone for
-     * good cannot be waited for. A move that is only for balance also keeps the partition in as many zones.
+     * good cannot be waited for. One that runs is not given up for a set with a broken link. A move that is only for balance
+     * also keeps the partition in as many zones.
      */
     private boolean isSafe(Swap swap, Assignment assignment) {
         if (!nodes.isStaying(swap.incoming()) || !nodes.health().isSteady(swap.incoming())) {
@@ -183,7 +184,8 @@ final class Balancer {
         if (!ring.contains(swap.outgoing()) && staying.stream().anyMatch(nodes::isGone)) {
             return staying.stream().allMatch(id -> nodes.isLive(id) || nodes.isGone(id));
         }
-        if (!staying.stream().allMatch(nodes::isCaughtUp)) {
+        if (!staying.stream().allMatch(nodes::isCaughtUp)
+                || (nodes.isLive(swap.outgoing()) && !areLinked(swap.replicas()))) {
             return false;
         }
         return !ring.contains(swap.outgoing())
@@ -191,6 +193,12 @@ final class Balancer {
                         && isFitToLead(swap.incoming())
                         && replicas.allows(swap.incoming())
                         && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
+    }
+
+    private boolean areLinked(List<String> nodeIds) {
+        return nodeIds.stream()
+                .allMatch(
+                        id -> nodeIds.stream().noneMatch(other -> nodes.health().areCut(id, other)));
     }
 
     private String leaderAfter(Swap swap, Assignment assignment, String head) {

@@ -80,6 +80,7 @@ final class Crew {
             if (!present.contains(member.id())
                     && counts.getOrDefault(member.zone(), 0L) < quota
                     && eligible.test(member.id())
+                    && !nodes.health().isLost(member.id())
                     && !isSpared(member)) {
                 counts.merge(member.zone(), 1L, Long::sum);
                 recruits.add(member.id());

@@ -5,7 +5,7 @@ public interface Health {
     /** Whether the node's registered run has answered this leader, and has not gone silent since. */
     boolean isAnswering(String nodeId);
 
-    /** Whether it has answered for long enough to be given more work without flapping. */
+    /** Whether it has answered for long enough to be given more work without flapping, and is not cut off from its peers. */
     boolean isSteady(String nodeId);
 
     /** Whether, by its last report, every replica that it holds counts toward a recovery and is not far behind. */
@@ -16,7 +16,7 @@ public interface Health {
 
     Cpu cpu(String nodeId);
 
-    /** Whether it has been down for so long that its replicas should go elsewhere. */
+    /** Whether it has been down, or cut off from its peers, for so long that its replicas should go elsewhere. */
     boolean isLost(String nodeId);
 
     /** Whether two nodes cannot reach each other, though both may reach the controller. */

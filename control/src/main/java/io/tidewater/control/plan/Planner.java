@@ -128,6 +128,22 @@ public final class Planner {
                 .toList();
     }
 
+    /** The nodes that hold a replica which its leader cannot reach. They do not know how much they miss. */
+    public List<Member> cutFromLeaders() {
+        Set<String> cut = new HashSet<>();
+        for (Draft.Table table : draft.tables().values()) {
+            for (int partition = 0; partition < table.size(); partition++) {
+                String leader = table.get(partition).leader();
+                table.get(partition).replicas().stream()
+                        .filter(nodeId -> nodes.health().areCut(leader, nodeId))
+                        .forEach(cut::add);
+            }
+        }
+        return draft.members().values().stream()
+                .filter(member -> cut.contains(member.id()))
+                .toList();
+    }
+
     private Optional<String> chooseCommitter() {
         Set<String> ring = Set.copyOf(draft.ring());
         Map<String, Integer> duties = new HashMap<>();

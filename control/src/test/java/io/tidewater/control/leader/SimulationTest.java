@@ -168,7 +168,78 @@ class SimulationTest {
         cluster.nodes.get("n0").cutFrom.add("n1");
         cluster.run(5_000);
 
-        assertThat(cluster.state()).isEqualTo(before);
+        assertThat(cluster.state().tables()).isEqualTo(before.tables());
+        assertThat(cluster.state().ring()).isEqualTo(before.ring());
+        assertThat(cluster.state().members().values()).allMatch(member -> member.state() == Member.State.UP);
+        assertThat(notCaughtUp(cluster)).containsExactly("n0", "n1");
+
+        cluster.nodes.get("n0").cutFrom.clear();
+        cluster.settle();
+        assertThat(cluster.state().members()).isEqualTo(before.members());
+    }
+
+    @Test
+    void aNodeCutFromItsPeersIsNotCaughtUpAndIsReplacedUntilItReachesThem() {
+        Simulation cluster = new Simulation(1, 5, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        cluster.nodes.get("n3").cutFrom.addAll(List.of("n0", "n2", "n4"));
+        cluster.run(10_000);
+        assertThat(notCaughtUp(cluster)).containsExactly("n3");
+
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(cluster.assignments())
+                .noneMatch(assignment -> assignment.replicas().contains("n3"));
+        assertThat(cluster.state().ring()).hasSize(4);
+        assertThat(notCaughtUp(cluster)).isEmpty();
+
+        cluster.nodes.get("n3").cutFrom.clear();
+        cluster.settle();
+        assertEven(cluster, 5);
+    }
+
+    @Test
+    void aSplitBetweenTwoZonesReplacesNobody() {
+        Simulation cluster = new Simulation(1, 6, 3);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        List.of("n0", "n3").forEach(id -> cluster.nodes.get(id).cutFrom.addAll(List.of("n1", "n4")));
+        cluster.run(2 * Simulation.TIMING.replaceAfterMillis());
+
+        assertThat(cluster.state().ring()).hasSize(6);
+    }
+
+    @Test
+    void aDrainMovesNoReplicaBehindABrokenLink() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        createTables(cluster, 32);
+        cluster.settle();
+        cluster.nodes.get("n0").cutFrom.add("n1");
+        cluster.run(5_000);
+        Supplier<Long> split = () -> cluster.assignments()
+                .filter(assignment -> assignment.replicas().containsAll(List.of("n0", "n1")))
+                .count();
+        long before = split.get();
+
+        cluster.request(new Command.Drain("n2", true));
+        cluster.settle();
+        assertThat(split.get()).isEqualTo(before);
+
+        cluster.nodes.get("n0").cutFrom.clear();
+        cluster.settle();
+        assertThat(cluster.assignments())
+                .noneMatch(assignment -> assignment.replicas().contains("n2"));
+    }
+
+    private static List<String> notCaughtUp(Simulation cluster) {
+        return cluster.state().members().values().stream()
+                .filter(member -> !member.caughtUp())
+                .map(Member::id)
+                .sorted()
+                .toList();
     }
 
     @Test
