@@ -27,5 +27,19 @@ Two later commits were timed in the same way, on a host that was busy in most ru
 
 Again every run held its rate with no wrong answer. In the last column's first two runs the cores waited 84 and 52 s for the host, and in the third 2 s; beside it, 23 to 39 s.
 
-So the burst takes about 12% more CPU for a row at the median. It missed its limit for write-to-answer in five of nine runs, against one of nine. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
+The last timing came after commits had begun to look for their objects:
+
+| Measure, in the order of the runs | 0.3.0 | `2bba4699` |
+|---|---|---|
+| Seconds that the cores waited for the host | 38, 3, 77 | 28, 102, 91 |
+| `halyard`, thousands of rows for each server CPU-second | 150, 186, 157 | 153, 183, 151 |
+| Its durable ack, p50 and p99, ms | 475 and 713, 472 and 713, 480 and 822 | 684 and 1,009, 655 and 973, 708 and 1,096 |
+| `halyard-burst`, thousands of rows for each server CPU-second | 373, 451, 400 | 363, 330, 351 |
+| Its write-to-answer p99, ms | 160, 59, 58 | 122, 307, 126 |
+| Its view read p99, ms | 166, 35, 31 | 174, 1,212, 128 |
+| Its durable ack p99, ms | 1,002, 782, 901 | 1,295, 1,325, 1,161 |
+
+No answer was wrong or unchecked. The second run of the fixes also missed the limit for view reads, and 0.3.0's first missed that for write-to-answer in `halyard` too.
+
+So a durable acknowledgment takes about 0.2 s longer, and the burst about 12% more CPU for a row at the median. It missed its limit for write-to-answer in eight of twelve runs, against two of twelve. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
 is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.

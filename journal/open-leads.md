@@ -5,7 +5,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Part | Lead | From |
 |---|---|---|
 | Store | A store that is exchanged between a commit's look for its objects and its PUT of the pointer, for one with the very same pointer, can be given a name that it lacks. A deletion that is under way still lands too. No S3 request is known that closes either | Reading |
-| Store | If every node that saw an old copy's lost commits is down or has lost its disk, nothing notices. A node that never saw them can hand out the copy's Iceberg version until the committer's finding reaches it | Reading |
+| Store | A node that never saw an old copy's lost commits can hand out the copy's Iceberg version until the committer's finding reaches it | Reading |
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |

@@ -22,7 +22,10 @@ final class NodeSettings {
     static final Setting<Integer> PORT = Setting.count(
             "node.port", 7401, "The first of four consecutive ports: HTTP, native, PostgreSQL and one in reserve");
     static final Setting<Set<Member.Role>> ROLES = new Setting<>(
-            "node.roles", "controller,ingest,query", "Any of controller, ingest and query", NodeSettings::parseRoles);
+            "node.roles",
+            "controller,ingest,query",
+            "Any of controller, ingest and query. A node that restarts without ingest keeps its replicas until others have taken them",
+            NodeSettings::parseRoles);
     static final Setting<String> ZONE =
             Setting.text("node.zone", "", "The node's zone or rack. Replicas spread across zones");
     static final Setting<Integer> CORES =

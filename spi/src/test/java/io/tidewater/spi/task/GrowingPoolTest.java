@@ -2,7 +2,6 @@ package io.tidewater.spi.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.spi.testing.Waiting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -28,9 +27,9 @@ class GrowingPoolTest {
             List<Thread> callers = Stream.generate(() -> Thread.ofPlatform().start(() -> pool.execute(ran::countDown)))
                     .limit(CALLERS)
                     .toList();
-            Waiting.await(
-                    "all callers wait",
-                    () -> starts.get() > 0 && callers.stream().allMatch(one -> one.getState() == Thread.State.WAITING));
+            while (starts.get() == 0 || callers.stream().anyMatch(one -> one.getState() != Thread.State.WAITING)) {
+                Thread.sleep(1);
+            }
             int startsAtOnce = starts.get();
             slowStart.complete(true);
             ran.await();
