@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Catalog} that the rest of the node sees. */
@@ -84,6 +86,18 @@ final class LakeCatalog implements Catalog {
     @Override
     public long @Nullable [] knownBoundary(long tableId) {
         return versions.knownBoundary(tableId);
+    }
+
+    @Override
+    public boolean isDurable(long tableId, long[] positions, Deadline deadline) {
+        long[] known = knownBoundary(tableId);
+        if (known != null
+                && IntStream.range(0, positions.length).allMatch(at -> Position.proves(known[at], positions[at]))) {
+            return true;
+        }
+        try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
+            return versions.store().hasRecordsAt(current.root(), positions, deadline.remainingMillis());
+        }
     }
 
     @Override

@@ -348,6 +348,31 @@ class DerivedLifecycleTest {
         assertAnswersFromPiecesAlone(PER_MINUTE);
     }
 
+    /** The table's boundary may have passed the lost rows, in a new epoch, before any node looks at the pieces. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void piecesWithRowsThatAnOldCopyOfTheTableLacksAreMadeAgain(boolean hasGoneOn) {
+        start(List.of(PER_MINUTE), List.of(INDEX));
+        write(6, 100);
+        long[] copied = table.cut().positions();
+        write(1, 100);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
+        cluster.running().forEach(cluster::kill);
+        table.restore(copied);
+        if (hasGoneOn) {
+            write(6, 10);
+            table.seal();
+        }
+
+        StageCluster.NODES.forEach(cluster::start);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
+
+        assertThat(Readings.search(cluster, "n2", "oil", table.cut()))
+                .isNotEmpty()
+                .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+    }
+
     @Test
     void retentionRebuildsAViewWithoutATimeKeyAndThenExpiresItsPieces() {
         start(List.of(PER_FEEDER), List.of());

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One table's rows, leaders and tiers in memory. One thread changes it, and any may read it. */
@@ -134,6 +135,13 @@ final class TableModel {
         for (int partition = 0; partition < replicated.length; partition++) {
             move(partition, leader(partition));
         }
+    }
+
+    /** Restores from an old copy of the store, in which the table ends here. */
+    void restore(long[] boundary) {
+        lost = lost.plus(PositionRanges.between(boundary, durable));
+        durable = boundary;
+        restore();
     }
 
     /** Loses one partition's rows that are not durable, as when all its replicas lose their disks. */
@@ -335,6 +343,12 @@ final class TableModel {
             @Override
             public long[] knownBoundary(long tableId) {
                 return durable;
+            }
+
+            @Override
+            public boolean isDurable(long tableId, long[] positions, Deadline deadline) {
+                return IntStream.range(0, positions.length)
+                        .allMatch(at -> positions[at] <= durable[at] && !lost.contains(at, positions[at]));
             }
 
             @Override

@@ -189,6 +189,11 @@ class HandoffTest {
         }
 
         @Override
+        public boolean isDurable(long tableId, long[] positions, Deadline deadline) {
+            return real.isDurable(tableId, positions, deadline);
+        }
+
+        @Override
         public void onVersion(LongConsumer listener) {
             real.onVersion(listener);
         }

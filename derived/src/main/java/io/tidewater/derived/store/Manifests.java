@@ -7,6 +7,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Task;
@@ -53,6 +54,7 @@ public final class Manifests implements AutoCloseable {
     private final StageId id;
     private final int partitionCount;
     private final ObjectStore store;
+    private final Catalog catalog;
     private final Cluster cluster;
     private final Peers peers;
     private final String self;
@@ -72,6 +74,7 @@ public final class Manifests implements AutoCloseable {
         this.id = id;
         this.partitionCount = partitionCount;
         this.store = parts.store();
+        this.catalog = parts.catalog();
         this.cluster = parts.cluster();
         this.peers = parts.node().peers();
         this.committed = committed;
@@ -170,7 +173,7 @@ public final class Manifests implements AutoCloseable {
             Stored current = remembered == null ? read(deadline) : remembered;
             boolean isLost = current.manifest.version() < knownVersion;
             Manifest base = isLost || current.manifest.version() == 0
-                    ? current.manifest.anew(Math.max(knownVersion + 1, System.currentTimeMillis()))
+                    ? emptyAfter(current.manifest, knownVersion)
                     : current.manifest;
             Manifest edited = base;
             List<Edit> applied = new ArrayList<>();
@@ -212,8 +215,32 @@ public final class Manifests implements AutoCloseable {
                 .toList();
     }
 
-    /** A damaged manifest counts as lost. */
+    /**
+     * The only way by which a manifest comes from the store. One with rows that the table lacks, as an old copy of that does, is
+     * replaced by an empty one at once.
+     */
     private Stored read(Deadline deadline) {
+        while (true) {
+            Stored found = fetch(deadline);
+            long version = found.manifest.version();
+            if (version == 0 || catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline)) {
+                return found;
+            }
+            Manifest empty = emptyAfter(Manifest.empty(partitionCount), version);
+            Optional<String> etag = store.putIf(id.manifestKey(), empty.toBytes(), found.etag, deadline);
+            if (etag.isPresent()) {
+                LOG.warn("{} has rows that its table lacks, so its pieces are made again", id.manifestKey());
+                return new Stored(empty, etag.get());
+            }
+        }
+    }
+
+    private static Manifest emptyAfter(Manifest manifest, long knownVersion) {
+        return manifest.anew(Math.max(knownVersion + 1, System.currentTimeMillis()));
+    }
+
+    /** A damaged manifest counts as lost. */
+    private Stored fetch(Deadline deadline) {
         return store.get(id.manifestKey(), deadline)
                 .map(object -> new Stored(
                         Manifest.parse(object.bytes()).orElseGet(() -> Manifest.empty(partitionCount)), object.etag()))

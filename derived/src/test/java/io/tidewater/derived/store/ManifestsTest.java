@@ -9,7 +9,10 @@ import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.Bounds;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +35,7 @@ class ManifestsTest {
         Edit replace = new Edit.Replace(List.of(saved.key()), merged, Floors.NO_TIME);
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 Workers workers = new Workers(node.context());
-                Manifests manifests = new Manifests(
-                        STAGE,
-                        1,
-                        new Neighbours(node.context(), null, null, null, null, store, null, null, null),
-                        workers,
-                        _ -> {})) {
+                Manifests manifests = open(node, workers, 10)) {
             assertThat(commit(manifests, append).keys()).isEmpty();
             store.put(saved.key(), new byte[1], deadline());
             assertThat(commit(manifests, append).keys()).containsExactly(saved.key());
@@ -46,6 +44,37 @@ class ManifestsTest {
             store.put(merged.key(), new byte[1], deadline());
             assertThat(commit(manifests, replace).keys()).containsExactly(merged.key());
         }
+    }
+
+    /** Left in the store, it would pass for true once other rows have its positions. */
+    @Test
+    void aManifestWithRowsThatTheTableLacksIsReplacedThoughNoEditApplies() {
+        Manifest.Entry saved = entry();
+        store.put(saved.key(), new byte[1], deadline());
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers(node.context());
+                Manifests before = open(node, workers, 10);
+                Manifests onOldCopy = open(node, workers, 9)) {
+            Manifest ahead = commit(before, new Edit.Append(PositionRanges.of(0, 0, 10), saved, Floors.NO_TIME));
+
+            Manifest replaced = commit(onOldCopy, new Edit.Lose("another"));
+
+            assertThat(replaced.keys()).isEmpty();
+            assertThat(replaced.boundary()).containsExactly(0);
+            assertThat(replaced.version()).isGreaterThan(ahead.version());
+        }
+    }
+
+    private Manifests open(LoopbackNode node, Workers workers, long durableEnd) {
+        InvocationHandler isDurable = (_, _, arguments) -> ((long[]) arguments[1])[0] <= durableEnd;
+        Catalog catalog = (Catalog)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Catalog.class}, isDurable);
+        return new Manifests(
+                STAGE,
+                1,
+                new Neighbours(node.context(), null, null, null, catalog, store, null, null, null),
+                workers,
+                _ -> {});
     }
 
     private Manifest commit(Manifests manifests, Edit edit) {

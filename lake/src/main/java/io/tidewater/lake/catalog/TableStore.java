@@ -2,6 +2,7 @@ package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Damage;
@@ -23,10 +24,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +185,24 @@ public final class TableStore {
                 })
                 .limit(files.size())
                 .iterator();
+    }
+
+    /** Whether a version has the record at each partition's position. One of an earlier epoch may lie beyond that epoch's end. */
+    public boolean hasRecordsAt(Root root, long[] positions, long timeoutMillis) {
+        Set<Integer> unproved = IntStream.range(0, positions.length)
+                .filter(partition -> !Position.proves(root.boundary()[partition], positions[partition]))
+                .boxed()
+                .collect(Collectors.toCollection(HashSet::new));
+        Iterator<List<PartitionState>> newestFirst = states(root.stateFiles().reversed(), timeoutMillis);
+        while (!unproved.isEmpty() && newestFirst.hasNext()) {
+            for (PartitionState state : newestFirst.next()) {
+                if (Arrays.stream(state.epochEnds())
+                        .anyMatch(end -> Position.proves(end, positions[state.partition()]))) {
+                    unproved.remove(state.partition());
+                }
+            }
+        }
+        return unproved.isEmpty();
     }
 
     private List<byte[]> readSome(Deque<Root.StateFile> unread, Deadline deadline) {

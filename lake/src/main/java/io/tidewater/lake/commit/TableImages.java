@@ -3,7 +3,6 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.Position;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Damage;
@@ -17,22 +16,16 @@ import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.settings.LakeSettings;
-import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,20 +75,7 @@ public final class TableImages {
     /** One that does is from an old copy of the store, though a restore may since have taken it on to later epochs. */
     public boolean lacksRecordsOf(Image image, Root earlier) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
-        long[] wanted = earlier.boundary();
-        Set<Integer> unproved = IntStream.range(0, wanted.length)
-                .filter(partition -> !Position.proves(root.boundary()[partition], wanted[partition]))
-                .boxed()
-                .collect(Collectors.toCollection(HashSet::new));
-        Iterator<List<PartitionState>> files = store.states(root.stateFiles(), REQUEST_MILLIS);
-        while (!unproved.isEmpty() && files.hasNext()) {
-            for (PartitionState state : files.next()) {
-                if (Arrays.stream(state.epochEnds()).anyMatch(end -> Position.proves(end, wanted[state.partition()]))) {
-                    unproved.remove(state.partition());
-                }
-            }
-        }
-        return !unproved.isEmpty();
+        return !store.hasRecordsAt(root, earlier.boundary(), REQUEST_MILLIS);
     }
 
     /** Reads a local copy of an object, and fails unless it is as its writer made it. */

@@ -157,6 +157,11 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
     }
 
     @Override
+    public boolean isDurable(long tableId, long[] positions, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long[] knownBoundary(long tableId) {
         return table.version(catalogLag).boundary();
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The tables in the object store. Any thread may call, and only {@link TableVersion#files} blocks. */
+/** The tables in the object store. Any thread may call, and only {@link TableVersion#files} and those that say so block. */
 public interface Catalog {
     /** The newest version that this node knows. Once it knows one, this works while the store is down. */
     CompletableFuture<TableVersion> pin(long tableId, Deadline deadline);
@@ -33,6 +33,12 @@ public interface Catalog {
 
     /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
     long @Nullable [] knownBoundary(long tableId);
+
+    /**
+     * Whether the record at each partition's position is durable, by every commit made before this call. Lying within the
+     * boundary is not enough, since a later epoch passes lost rows. It blocks.
+     */
+    boolean isDurable(long tableId, long[] positions, Deadline deadline);
 
     /**
      * The retention floors for a new cut, or null if they cannot be told without waiting.

@@ -1,0 +1,36 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Position;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.Catalog;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DurablePositionsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aPositionBeyondItsEpochsEndIsNeverDurable() {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(2))) {
+            Catalog catalog = cluster.node(0).lake().catalog();
+            cluster.writeDurably(1, 5, 6);
+            long end = cluster.log.ends().get(1).position();
+
+            for (int epoch = 0; epoch < 3; epoch++) {
+                for (long position : new long[] {Position.NONE, end - 2, end - 1, end, end + 1}) {
+                    assertThat(catalog.isDurable(Tables.ID, new long[] {Position.NONE, position}, deadline()))
+                            .as("%s, %d epochs later", Position.describe(position), epoch)
+                            .isEqualTo(position <= end);
+                }
+                cluster.log.startEpoch(1);
+                cluster.writeDurably(1, 7, 8, 9);
+            }
+        }
+    }
+}
