@@ -19,6 +19,8 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Trouble;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
@@ -68,6 +70,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     private final Controller controller;
     private final Thread keeper;
+    private final Trouble keeping;
 
     private final LongAdder changes;
     private final LongAdder syncs;
@@ -115,6 +118,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                     Math.max(predecessor.silentSinceMillis(), latestMillis),
                     predecessor.refused());
         }
+        keeping = around.context().background().trouble("Keeping the cluster record", Background.NO_TABLE);
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }
 
@@ -176,6 +180,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
 
     void end() {
         ended = true;
+        keeping.close();
         controller.abandon();
         keeper.interrupt();
     }
@@ -348,6 +353,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 long waitMillis = records.step();
                 long dueMillis = nowMillis() + waitMillis;
                 storeTrouble = null;
+                keeping.succeeded();
                 // A keeper that can wait has acted on all that it has read.
                 if (waitMillis > 0) {
                     lookedAtMillis = Math.max(lookedAtMillis, beganMillis);
@@ -357,9 +363,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                     pause(dueMillis - nowMillis());
                 }
             } catch (RuntimeException e) {
-                if (storeTrouble == null && !ended) {
-                    LOG.warn("The controller cannot use its record in the store, and keeps trying: {}", e.getMessage());
-                }
+                keeping.failed(e);
                 storeTrouble = e.getMessage();
                 lookedAtMillis = beganMillis;
                 pause(STORE_RETRY_MILLIS);

@@ -231,6 +231,31 @@ class IdentityTest extends ClusterFixture {
     }
 
     @Test
+    void aDamagedRecordIsAFailureUntilItIsPutBack() {
+        startWithTable();
+        byte[] whole = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
+
+        nodes.store.put(RECORD, "{".getBytes(UTF_8), soon());
+        await("it is named", () -> nodes.namesFailure(RECORD));
+
+        nodes.store.put(RECORD, whole, soon());
+        await("it works again", () -> !nodes.namesFailure(RECORD));
+    }
+
+    /** A known issue: they should stop serving, since nothing that they acknowledge can become durable. */
+    @Test
+    void expectedFailureOfNodesThatKeepTheirLeasesOnAnotherClustersStore() {
+        startWithTable();
+        nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
+        await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
+
+        Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
+        await("earlier leases have run out", end::hasPassed);
+
+        VOTERS.forEach(id -> await(id + " serves", () -> nodes.cluster(id).holdsLease()));
+    }
+
+    @Test
     void emptyNodesDoNotReplaceAClusterOfAnEarlierReleaseUnasked() throws IOException {
         startWithTable();
         nodes.loseDisks(VOTERS);

@@ -207,6 +207,12 @@ final class TestCluster implements AutoCloseable {
         Files.move(root.resolve(id + "-old"), root.resolve(id));
     }
 
+    boolean namesFailure(String text) {
+        return running.values().stream()
+                .flatMap(each -> each.node().context().background().failing().stream())
+                .anyMatch(failing -> failing.error().contains(text));
+    }
+
     ControlPart part(String id) {
         return running.get(id).part();
     }
