@@ -6,6 +6,7 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -240,6 +241,17 @@ class IdentityTest extends ClusterFixture {
 
         nodes.store.put(RECORD, whole, soon());
         await("it works again", () -> !nodes.namesFailure(RECORD));
+    }
+
+    @Test
+    void aStoreIsConfirmedOnlyWhileItHoldsThisCluster() {
+        startWithTable();
+        get(nodes.cluster("n1").confirmStore(soon()));
+
+        nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
+
+        assertThatThrownBy(() -> get(nodes.cluster("n1").confirmStore(soon())))
+                .hasMessageContaining("does not hold this cluster's record");
     }
 
     /** A known issue: they should stop serving, since nothing that they acknowledge can become durable. */

@@ -197,6 +197,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return doubtsStore.getAsBoolean();
     }
 
+    @Override
+    public CompletableFuture<Void> confirmStore(Deadline deadline) {
+        return CompletableFuture.runAsync(() -> record.requireOwn(published, deadline), Thread::startVirtualThread);
+    }
+
     public long clusterId() {
         return published.ledger().clusterId();
     }

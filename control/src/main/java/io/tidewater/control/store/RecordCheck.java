@@ -3,6 +3,8 @@ package io.tidewater.control.store;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.objects.ObjectStore;
@@ -52,6 +54,14 @@ public final class RecordCheck implements Predicate<ControlState> {
                 && record.tables().stream()
                         .anyMatch(table -> table.id() == tableId
                                 && table.floorCount() == known.definition().floorCount());
+    }
+
+    /** Fails unless the record is of this state's cluster and incarnation. */
+    public void requireOwn(ControlState state, Deadline deadline) {
+        ClusterRecord record = records.read(deadline).record();
+        if (record.incarnation() != state.incarnation() || record.isOfAnotherCluster(state)) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store does not hold this cluster's record");
+        }
     }
 
     /** Whether the record that was read last shows that the controller has gone on from this version without this node. */

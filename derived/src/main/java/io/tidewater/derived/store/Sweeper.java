@@ -11,7 +11,8 @@ import java.util.function.BiPredicate;
 
 /**
  * Deletes the objects of views, indexes and tables that were dropped. Objects are written only after their definition
- * exists, so one that is listed before a current state that lacks the definition is garbage.
+ * exists, so one that is listed before a current state that lacks the definition is garbage, unless the
+ * store has become another cluster's, as after a restore.
  */
 public final class Sweeper implements Task.Step {
     private static final long REFRESH_MILLIS = 10_000;
@@ -45,7 +46,10 @@ public final class Sweeper implements Task.Step {
         ClusterState current = deadline.await(cluster.refresh(deadline));
         for (StageId stage : dropped) {
             if (!isDefined.test(current, stage)) {
-                listing.delete(listing.keys(stage));
+                List<String> keys = listing.keys(stage);
+                Deadline confirming = Deadline.afterMillis(REFRESH_MILLIS);
+                confirming.await(cluster.confirmStore(confirming));
+                listing.delete(keys);
             }
         }
         return waitMillis;

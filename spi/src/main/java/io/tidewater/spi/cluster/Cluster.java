@@ -58,6 +58,11 @@ public interface Cluster {
         return false;
     }
 
+    /** Fails with UNAVAILABLE unless the store, read after this call, holds this cluster in this incarnation. */
+    default CompletableFuture<Void> confirmStore(Deadline deadline) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** A state with every change made before this call. It needs the controller's quorum. */
     CompletableFuture<ClusterState> refresh(Deadline deadline);
 
