@@ -8,6 +8,6 @@
 
 **Fix.** The digest reads each value as its column in the table does, for dicts too. Guessing from the text alone would take `007` and `7` in a TEXT column for one value, and skip a changed row. The error counts from the write's first row.
 
-**Cost.** One more call for each split write, and time to parse its text. pandas' default CSV parser can read a float of 16 or more digits one bit off the node's reading of its text. Such rows then do differ, and are all written; `float_precision="round_trip"` avoids it. Rounding before hashing would skip rows that were really changed.
+**Cost.** One more call for each split write, and time to parse its text. Long floats needed [a further fix](mended-float-doubled-a-split-write.md).
 
 **Tests.** `test_mending_a_bad_row_doubles_none_although_it_changes_the_inferred_type` fails without the fix. `test_text_counts_as_the_value_that_its_column_reads` covers each type.

@@ -1,11 +1,9 @@
 """The same rows have the same digest in any process, and other rows another."""
 
 import datetime
-import io
 import uuid
 from decimal import Decimal
 
-import pandas
 import pyarrow
 import pytest
 
@@ -79,11 +77,3 @@ def test_text_counts_as_the_value_that_its_column_reads(form, kind, texts, value
     assert of([*texts, None]) == of([*values, None]) != of([*reversed(values), None])
     assert len({of([texts[0], "?", None]), of([texts[0], "!", None]), of([texts[0], None, "?"])}) == 3
     assert of(["007"], "TEXT") != of(["7"], "TEXT")
-
-
-def test_expected_failure_pandas_reads_a_long_float_otherwise_than_a_node():
-    """So a job that is run again after a word in that column was mended writes all its rows again."""
-    texts = ["0.9504636963259353", "0.14285714285714285"]
-    mended = pandas.read_csv(io.StringIO("\n".join(["v", *texts])))
-
-    assert digest(pyarrow.table({"v": texts}), kind="DOUBLE") != digest(pyarrow.table(mended), kind="DOUBLE")

@@ -6,9 +6,11 @@ from dataclasses import dataclass, field, replace
 
 from tidewater.digest import Digest
 from tidewater.encoding import Sliceable
+from tidewater.floats import as_pandas_reads, as_stored
 from tidewater.readings import Reading
 
-# As many as fit in a bookmark's 512 characters.
+_MAX_CHARACTERS = 512
+# As many as fit in those with one digest each.
 MAX_PIECES = 20
 
 
@@ -17,16 +19,45 @@ class Piece:
     """Consecutive rows that are in the table, of a write that has not finished."""
 
     rows: int
+    #: Of the rows as given. A mended job may have widened a REAL column, so this one has every digit.
     digest: str
-    #: By this it can grow. An inherited piece has none.
-    state: Digest = field(default_factory=Digest, compare=False)
+    #: Of the rows `as_stored` and `as_pandas_reads`.
+    stored: str
+    by_pandas: str
+    #: By these the digests can grow. An inherited piece has none.
+    states: tuple[Digest, ...] = field(default=(Digest(),) * 3, compare=False)
+
+    @staticmethod
+    def parse(text: str) -> "Piece":
+        rows, digest, stored, by_pandas, *_ = f"{text}::".split(":")
+        return Piece(int(rows), digest, stored or digest, by_pandas or digest)
+
+    def __str__(self) -> str:
+        others = ["" if other == self.digest else other for other in (self.stored, self.by_pandas)]
+        return ":".join([str(self.rows), self.digest, *others]).rstrip(":")
 
     def followed_by(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Piece":
-        state = self.state.followed_by(rows, readings)
-        return Piece(self.rows + len(rows), str(state), state)
+        given = self.states[0].followed_by(rows, readings)
+        stored, by_pandas = (
+            given if form is rows and state is self.states[0] else state.followed_by(form, readings)
+            for state, form in zip(
+                self.states[1:], (as_stored(rows, readings), as_pandas_reads(rows, readings)), strict=True
+            )
+        )
+        return Piece(self.rows + len(rows), str(given), str(stored), str(by_pandas), (given, stored, by_pandas))
+
+    def is_alike(self, other: "Piece") -> bool:
+        return self.rows == other.rows and (self.digest == other.digest or self.stored == other.stored)
 
 
-NO_ROWS = Piece(0, "")
+NO_ROWS = Piece(0, "", "", "")
+
+
+class MisreadError(Exception):
+    """The first rows are those of an inherited piece, but for the digits that pandas reads otherwise than a node."""
+
+    def __init__(self, rows: int) -> None:
+        self.rows = rows
 
 
 @dataclass(frozen=True)
@@ -48,15 +79,19 @@ class Bookmark:
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
-        if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w-]+)*", text):
+        if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w:-]+)*", text):
             return Bookmark()
         _, extra_batches, last_write, *pieces = text.split(",")
-        inherited = tuple(Piece(int(rows), digest) for rows, digest in (piece.split(":") for piece in pieces))
+        inherited = tuple(map(Piece.parse, pieces))
         return Bookmark(int(extra_batches), int(last_write), inherited).after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
-        pieces = [f"{piece.rows}:{piece.digest}" for piece in self.pieces[-MAX_PIECES:]]
-        return ",".join(["split", str(self.extra_batches), str(self.last_write), *pieces])
+        head, pieces = f"split,{self.extra_batches},{self.last_write}", list(self.pieces[-MAX_PIECES:])
+        # Where room is short, the oldest keep only their first digest.
+        for index, piece in enumerate(pieces):
+            if len(",".join([head, *map(str, pieces)])) > _MAX_CHARACTERS:
+                pieces[index] = replace(piece, stored=piece.digest, by_pandas=piece.digest)
+        return ",".join([head, *map(str, pieces)])
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -64,13 +99,17 @@ class Bookmark:
 
     def repeating(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Bookmark | None":
         """Takes over the longest inherited piece with which the rows begin, and beyond which they go."""
-        beginning, longest = NO_ROWS, None
+        beginning, longest, index, misread = NO_ROWS, None, 0, 0
         for length in sorted({piece.rows for piece in self.inherited if piece.rows < len(rows)}):
             beginning = beginning.followed_by(rows[beginning.rows : length], readings)
-            longest = beginning if beginning in self.inherited else longest
+            if alike := [number for number, piece in enumerate(self.inherited) if piece.is_alike(beginning)]:
+                longest, index, misread = beginning, alike[0], 0
+            elif any(piece.by_pandas == beginning.by_pandas for piece in self.inherited):
+                misread = length
+        if misread:
+            raise MisreadError(misread)
         if longest is None:
             return None
-        index = self.inherited.index(longest)
         return replace(self, inherited=self.inherited[:index] + self.inherited[index + 1 :], own=(*self.own, longest))
 
     def after_part(

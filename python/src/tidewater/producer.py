@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
-from tidewater.bookmark import MAX_PIECES, Bookmark
+from tidewater.bookmark import MAX_PIECES, Bookmark, MisreadError
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.readings import readings_of
@@ -118,11 +118,7 @@ class Producer:
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
         write = _Write(level, [whole])
-        while self._bookmark.inherited and (
-            bookmark := self._bookmark.repeating(rest := whole[write.rows_written :], self._readings)
-        ):
-            self._bookmark = bookmark
-            write.skip(rest, bookmark.own[-1].rows)
+        self._skip_written(write, whole)
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -179,6 +175,26 @@ class Producer:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         self.flush()
+
+    def _skip_written(self, write: _Write, whole: Sliceable) -> None:
+        bookmark = self._bookmark
+        try:
+            while bookmark.inherited and (
+                repeated := bookmark.repeating(rest := whole[write.rows_written :], self._readings)
+            ):
+                bookmark = repeated
+                write.skip(rest, bookmark.own[-1].rows)
+        except MisreadError as misread:
+            self._open_calls += 1
+            written = write.rows_written + misread.rows
+            message = (
+                f"An earlier process wrote the first {written} rows, with floats whose last digits pandas now reads"
+                ' otherwise. Write only the rows after those, or give read_csv float_precision="round_trip"'
+            )
+            error = TidewaterError("INVALID_REQUEST", message, outcome="partly_written")
+            error.rows_written = written
+            raise error from None
+        self._bookmark = bookmark
 
     def _finish(self, write: _Write) -> Ack:
         self._write = write

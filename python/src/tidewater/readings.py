@@ -37,13 +37,16 @@ def _time(text: str) -> datetime.datetime:
     return time.astimezone(datetime.UTC).replace(tzinfo=None) if time.tzinfo else time
 
 
+REAL = Reading(float, pyarrow.float64())
+DOUBLE = Reading(float, pyarrow.float64())
 DECIMAL = Reading(lambda text: str(_EXACT.normalize(decimal.Decimal(text))), pyarrow.large_binary())
 
 #: By the name of the column's type. The other types take a value as it is.
 READINGS = {
     "BOOLEAN": Reading(lambda text: _BOOLEANS[text.lower()], pyarrow.uint8()),
     **dict.fromkeys(["INTEGER", "BIGINT"], Reading(_whole, pyarrow.int64())),
-    **dict.fromkeys(["REAL", "DOUBLE"], Reading(float, pyarrow.float64())),
+    "REAL": REAL,
+    "DOUBLE": DOUBLE,
     **dict.fromkeys(["DATE", "TIMESTAMP", "TIMESTAMPTZ"], Reading(_time, pyarrow.timestamp("us"))),
     "DECIMAL": DECIMAL,
 }
