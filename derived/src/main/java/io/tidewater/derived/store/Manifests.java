@@ -170,14 +170,14 @@ public final class Manifests implements AutoCloseable {
         while (!deadline.hasPassed()) {
             Stored remembered = written;
             written = null;
-            Stored current = remembered == null ? read(deadline) : remembered;
+            Stored current = remembered == null ? read(step()) : remembered;
             boolean isLost = current.manifest.version() < knownVersion;
             Manifest base = isLost || current.manifest.version() == 0
                     ? emptyAfter(current.manifest, knownVersion)
                     : current.manifest;
             Manifest edited = base;
             List<Edit> applied = new ArrayList<>();
-            for (Edit edit : backedByStore(edits, deadline)) {
+            for (Edit edit : backedByStore(edits)) {
                 Manifest next = edit.applyTo(edited);
                 if (next.version() != edited.version()) {
                     applied.add(edit);
@@ -186,7 +186,7 @@ public final class Manifests implements AutoCloseable {
             }
             ManifestLog.News news = new ManifestLog.News(base, base.version(), applied);
             if (!applied.isEmpty() || base.version() != current.manifest.version()) {
-                Optional<String> etag = store.putIf(id.manifestKey(), edited.toBytes(), current.etag, deadline);
+                Optional<String> etag = store.putIf(id.manifestKey(), edited.toBytes(), current.etag, step());
                 if (etag.isPresent()) {
                     written = new Stored(edited, etag.get());
                     if (isLost) {
@@ -203,10 +203,15 @@ public final class Manifests implements AutoCloseable {
                 ErrorCode.UNAVAILABLE, "The store did not confirm a change to " + id.manifestKey());
     }
 
+    /** Each step of a commit has its own time, so on a slow store the commit outlasts its caller's wait but is made. */
+    private static Deadline step() {
+        return Deadline.afterMillis(COMMIT_MILLIS);
+    }
+
     /** A piece may have gone to a copy of this store, from another node or before a failover. Its keeper then saves it again. */
-    private List<Edit> backedByStore(List<Edit> edits, Deadline deadline) {
+    private List<Edit> backedByStore(List<Edit> edits) {
         List<String> absent = store.absent(
-                edits.stream().flatMap(edit -> edit.upload().stream()).toList(), deadline.remainingMillis());
+                edits.stream().flatMap(edit -> edit.upload().stream()).toList(), COMMIT_MILLIS);
         if (!absent.isEmpty()) {
             LOG.warn("{} lacks the new pieces {}, so they are saved again", store.address(), absent);
         }

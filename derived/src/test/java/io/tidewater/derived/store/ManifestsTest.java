@@ -14,8 +14,10 @@ import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +27,38 @@ class ManifestsTest {
     @TempDir
     Path directory;
 
-    private final MemoryObjectStore store = new MemoryObjectStore();
+    /** When the latest look for a piece was answered, and the deadline of the latest PUT of a manifest. */
+    private volatile Deadline looked;
+
+    private volatile Deadline putBy;
+
+    private final MemoryObjectStore store = new MemoryObjectStore() {
+        @Override
+        public byte[] getRange(String key, long offset, int length, Deadline deadline) {
+            looked = Deadline.afterMillis(0);
+            return super.getRange(key, offset, length, deadline);
+        }
+
+        @Override
+        public synchronized Optional<String> putIf(String key, byte[] bytes, String etag, Deadline deadline) {
+            putBy = deadline;
+            return super.putIf(key, bytes, etag, deadline);
+        }
+    };
+
+    /** On a store that takes 8 s for each request, the read, the look and the PUT would not fit in one span of 20 s. */
+    @Test
+    void thePutOfAManifestHasAllItsTimeAfterTheLookForItsPieces() {
+        Manifest.Entry saved = entry();
+        store.put(saved.key(), new byte[1], deadline());
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers(node.context());
+                Manifests manifests = open(node, workers, 10)) {
+            commit(manifests, new Edit.Append(PositionRanges.of(0, 0, 10), saved, Floors.NO_TIME));
+
+            assertThat(Duration.ofNanos(putBy.nanos() - looked.nanos())).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+        }
+    }
 
     @Test
     void aPieceThatWentToAnotherStoreIsNotEntered() {
