@@ -45,7 +45,11 @@ public final class Dispatcher<C> {
         CompletableFuture<R> handle(Q request, C caller, CompletableFuture<Void> abandoned);
     }
 
-    private record Route<Q, R, C>(Method<Q, R> method, LongHandler<Q, R, C> handler, boolean lasts) {}
+    private record Route<Q, R, C>(
+            Method<Q, R> method,
+            LongHandler<Q, R, C> handler,
+            boolean lasts,
+            Function<R, @Nullable CompletableFuture<?>> heldUntil) {}
 
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
@@ -62,11 +66,20 @@ public final class Dispatcher<C> {
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
-        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false));
+        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false, _ -> null));
     }
 
     public <Q, R> void serveLong(Method<Q, R> method, LongHandler<Q, R, C> handler) {
-        add(new Route<>(method, handler, true));
+        serveLong(method, handler, _ -> null);
+    }
+
+    /**
+     * For work that can outlast its answer. If {@code heldUntil} gives a future for the answer, the caller can still abandon
+     * the work until that completes.
+     */
+    public <Q, R> void serveLong(
+            Method<Q, R> method, LongHandler<Q, R, C> handler, Function<R, @Nullable CompletableFuture<?>> heldUntil) {
+        add(new Route<>(method, handler, true, heldUntil));
     }
 
     private void add(Route<?, ?, C> route) {
@@ -233,7 +246,11 @@ public final class Dispatcher<C> {
             }
             answer.whenComplete((value, failure) -> {
                 Runnable finish = () -> {
-                    if (route.lasts()) {
+                    CompletableFuture<?> held =
+                            failure == null ? route.heldUntil().apply(value) : null;
+                    if (held != null) {
+                        held.whenCompleteAsync((_, _) -> longRequests.remove(abandoned), context.executor());
+                    } else if (route.lasts()) {
                         longRequests.remove(abandoned);
                     }
                     reply(context, method, call, value, failure);

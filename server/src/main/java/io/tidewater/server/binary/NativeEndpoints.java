@@ -62,13 +62,15 @@ public final class NativeEndpoints {
                                         original.rows(),
                                         original.checksum(),
                                         table.definition().schemas()))));
-        serveLong(ClientProtocol.QUERY, this::query);
-        serveLong(ClientProtocol.SMILE_QUERY, this::query);
+        servePages(ClientProtocol.QUERY, this::query);
+        servePages(ClientProtocol.SMILE_QUERY, this::query);
         serve(
                 ClientProtocol.NODES,
                 (_, _) -> CompletableFuture.completedFuture(
                         routes.addresses(services.cluster().state())));
-        serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
+        servePages(
+                ClientProtocol.NEXT_PAGE,
+                (request, _, abandoned) -> services.workers().query(() -> cursors.next(request, abandoned)));
         serveLong(
                 ClientProtocol.WAIT,
                 (request, caller, abandoned) -> services.await(
@@ -96,6 +98,14 @@ public final class NativeEndpoints {
 
     private <Q, R> void serveLong(Method<Q, R> method, Dispatcher.LongHandler<Q, R, SocketPeers.Caller> handler) {
         dispatcher.serveLong(method, (request, caller, abandoned) -> handler.handle(request, valid(caller), abandoned));
+    }
+
+    private <Q> void servePages(
+            Method<Q, QueryPage> method, Dispatcher.LongHandler<Q, QueryPage, SocketPeers.Caller> handler) {
+        dispatcher.serveLong(
+                method,
+                (request, caller, abandoned) -> handler.handle(request, valid(caller), abandoned),
+                cursors::whenTaken);
     }
 
     /** A connection outlives its greeting, so each request needs the key to be good still. */
@@ -144,7 +154,7 @@ public final class NativeEndpoints {
         RequestMemory memory = pool.forGrowingRequest();
         try {
             memory.growTo(Services.heapBytes(request));
-            return services.submit(request, caller.access(), abandoned, cursors::first)
+            return services.submit(request, caller.access(), abandoned, result -> cursors.first(result, abandoned))
                     .whenComplete((_, _) -> memory.close());
         } catch (RuntimeException e) {
             memory.close();
