@@ -6,6 +6,8 @@
 
 **Cause.** HTTP's parameters are JSON, which has no bytes. The client sends their escapes, and the node cannot tell those from text.
 
-**Not fixed yet.** Escaping only what DuckDB does would store `ab`, but would let `b"12"` pass for a number. A parameter that carries its type would settle it, and has not been built.
+**Fix.** HTTP takes `{"base64": ...}` as a parameter of type BLOB, and the client sends that. Escaping only what DuckDB does would have stored `ab` too, but let `b"12"` pass for a number.
 
-**Expected to fail.** `test_values.py::test_expected_failure_of_a_bytes_parameter_that_is_inserted_into_text`.
+**Cost.** The client's `bytes` parameters need nodes of this release. As in one DuckDB, a BLOB that becomes TEXT has escapes for the bytes that are not plain ASCII.
+
+**Test.** `test_values.py::test_a_bytes_parameter_is_a_blob`, which replaces an expected failure.

@@ -154,10 +154,13 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
     assert found("isnan(kwh)") == [2]
 
 
-def test_expected_failure_of_a_bytes_parameter_that_is_inserted_into_text(client, table):
-    """A write refuses bytes for a TEXT column, and so should this."""
-    client.query(f"CREATE TABLE {table} (note TEXT)")
+def test_a_bytes_parameter_is_a_blob(client, table):
+    client.query(f"CREATE TABLE {table} (note TEXT, raw BLOB)")
 
-    client.query(f"INSERT INTO {table} VALUES ($1)", [b"ab"])
+    client.query(f"INSERT INTO {table} VALUES ($1, $2)", [b"ab", b"\xff"])
 
-    assert client.query(f"SELECT note FROM {table}").to_dicts() == [{"note": r"\x61\x62"}]
+    found = client.query(f"SELECT note, $1 AS given FROM {table} WHERE raw = ANY($2)", [b"\0", [b"", b"\xff"]])
+    assert found.to_dicts() == [{"note": "ab", "given": b"\0"}]
+    for malformed in ({"base64": "!"}, {"base64": 1}, {"base64": "", "more": 1}):
+        with pytest.raises(TidewaterError, match="INVALID_REQUEST"):
+            client.query("SELECT $1", [malformed])

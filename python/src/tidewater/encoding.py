@@ -58,7 +58,7 @@ def to_json(value: object) -> bytes:
 def to_parameter(value: object) -> str:
     """The JSON of a value as SQL reads it, which may differ from how a write does."""
     if isinstance(value, _BYTES):
-        value = "".join(f"\\x{byte:02X}" for byte in bytes(value))
+        value = {"base64": value}
     elif isinstance(value, decimal.Decimal) and value.is_finite():
         return format(value, "f")  # A number with every digit, which json.dumps cannot write.
     elif isinstance(value, Collection) and not isinstance(value, str | Mapping) and getattr(value, "ndim", None) != 0:

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -184,9 +185,19 @@ public final class SqlEndpoint {
             case BOOLEAN -> value.booleanValue();
             case STRING -> TextValues.asParameter(Arguments.whole(value.textValue()));
             case NUMBER -> value.numberValue();
-            default ->
-                throw Arguments.invalid(
-                        "A parameter must be null, true, false, a number, a string, or an array of those");
+            default -> bytes(value);
         };
+    }
+
+    private static byte[] bytes(JsonNode value) {
+        if (value.size() != 1 || !value.path("base64").isTextual()) {
+            throw Arguments.invalid(
+                    "A parameter must be null, true, false, a number, a string, {\"base64\": ...}, or an array of those");
+        }
+        try {
+            return Base64.getDecoder().decode(value.path("base64").textValue());
+        } catch (IllegalArgumentException e) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A parameter's bytes are not base64", e);
+        }
     }
 }
