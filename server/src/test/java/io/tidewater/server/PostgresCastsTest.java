@@ -249,6 +249,17 @@ class PostgresCastsTest extends PostgresFixture {
             (ts, 2) > (?, 1) AND (ts, 0) < ($1, 1) | 2027-07-05 14:00:00-05
             (tz, 2) > (?, 1) AND (tz, 0) < ($1, 1) | 2027-07-05 05:00:00-05
             (ts, tz - INTERVAL 1 HOUR) <= (?, $1) | 2027-07-05 14:00:00+05
+            (day, 2) > (?, 1) AND (day, 0) < ($1, 1) | 2027-07-05 +02
+            (1, ts::DATE) >= (1, ?) AND (1, day) <= (1, $1) | 2027-07-05 -05
+            ts BETWEEN ? AND tz + INTERVAL 1 DAY | 2027-07-05 14:00:00-05
+            ts NOT BETWEEN tz AND ?             | 2027-07-05 13:00:00-05
+            ts BETWEEN tz AND ?                 | 2027-07-05 14:00:00 CEST
+            day BETWEEN ? AND tz                | 2027-07-05 -05
+            ? BETWEEN ts AND tz + INTERVAL 4 HOUR | 2027-07-05 14:00:00+02
+            ? BETWEEN tz AND ts                 | 2027-07-05 05:00:00-05
+            tz BETWEEN day AND ?                | 2027-07-05 05:00:00-05
+            ts BETWEEN tz AND ?::TIMESTAMPTZ    | 2027-07-05 09:00:00-05
+            ts BETWEEN tz AND coalesce(?, tz)   | 2027-07-05 09:00:00-05
             tz = nullif(?, TIMESTAMPTZ '2020-01-01') | 2027-07-05 12:00:00+02
             ? IS NULL OR ts = $1                | 2027-07-05 02:00:00 PM
             tz - ? = INTERVAL 1 HOUR            | 2027-07-05 11:00:00+02
@@ -308,6 +319,35 @@ class PostgresCastsTest extends PostgresFixture {
         assertThat(run("SELECT max(n) FROM (SELECT 10 AS n UNION SELECT '9')")).containsExactly("9");
         assertThat(run("SELECT (TIMESTAMPTZ '2027-07-05 10:00', 1) = ('2027-07-05 12:00:00+02', 1)"))
                 .containsExactly("f");
+    }
+
+    /** A known issue: the literal is compared as text. PostgreSQL finds the row. */
+    @Test
+    void expectedFailureOfAWordedLiteralBesideAnInstantInARow() throws SQLException {
+        createMoments();
+        assertThat(run("SELECT tz = '2027-07-05 12:00 CEST', (1, tz) IN ((1, '2027-07-05 12:00 CEST')) FROM moments"))
+                .containsExactly("t|f");
+    }
+
+    /** A known issue: each use has its own type. In PostgreSQL the first use types both, and this is true. */
+    @Test
+    void expectedFailureOfAParameterThatAnEarlierUseMadeAnInstant() throws SQLException {
+        createMoments();
+        assertThat(withText("SELECT ?::timestamptz IS NULL OR ts > $1 FROM moments", "2027-07-05 15:00:00+02"))
+                .containsExactly("f");
+    }
+
+    /** A known issue: the number is compared as text. In PostgreSQL both are true. */
+    @Test
+    void expectedFailureOfAnUntypedWholeNumberInARow() throws SQLException {
+        assertThat(withText("SELECT n = ?, (n, s) = ($1, 'a') FROM (SELECT 9 AS n, 'a' AS s)", "09"))
+                .containsExactly("t|f");
+    }
+
+    /** A known issue: once it is text, it is cast as DuckDB casts any text. PostgreSQL gives the bytes 01 and 05. */
+    @Test
+    void expectedFailureOfBytesInTextThatIsCastAgain() throws SQLException {
+        assertThat(withText("SELECT hex((?::text)::bytea)", "\\x0105")).containsExactly("013035");
     }
 
     private void createMoments() throws SQLException {

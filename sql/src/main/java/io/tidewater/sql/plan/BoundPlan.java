@@ -45,6 +45,7 @@ final class BoundPlan {
     private final Map<Long, List<Flow>> tables = new HashMap<>();
 
     private final Set<Integer> besideLocalTimes = new HashSet<>();
+    private final Map<Integer, Boolean> firstComparedWithLocalTime = new HashMap<>();
     private final Set<Integer> blanks;
 
     /**
@@ -84,9 +85,14 @@ final class BoundPlan {
         return comparedWith.getOrDefault(blank, Set.of());
     }
 
-    /** Whether DuckDB has made an instant of a TIMESTAMP that is an operand beside the constant. */
+    /** Whether DuckDB has made an instant of a DATE or a TIMESTAMP that is an operand beside the constant. */
     boolean isBesideLocalTime(int use) {
         return besideLocalTimes.contains(use);
+    }
+
+    /** Whether the first value that the constant is compared with is such an instant. */
+    boolean isFirstComparedWithLocalTime(int use) {
+        return firstComparedWithLocalTime.getOrDefault(use, false);
     }
 
     /** The operator's columns. */
@@ -264,6 +270,7 @@ final class BoundPlan {
         noteLocalTimes(operands, flows);
         String name = node.has("qname") ? nameOf(node) : type;
         if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
+            noteFirstComparisons(operands, flows);
             compare(typeOf(operands.getFirst()), flows);
             return Flow.NONE;
         }
@@ -302,6 +309,21 @@ final class BoundPlan {
         return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
     }
 
+    private void noteFirstComparisons(List<JsonNode> operands, List<Flow> flows) {
+        for (int index = 0; index < operands.size() && operands.size() > 1; index++) {
+            JsonNode other = operands.get(index == 0 ? 1 : 0);
+            boolean isLocal = other.path("type").asText().equals("OPERATOR_CAST")
+                    && !isAsked(other)
+                    && makesInstant(typeOf(other.path("children").path(0)), typeOf(other));
+            flows.get(index).flat().origins().forEach(use -> firstComparedWithLocalTime.putIfAbsent(use, isLocal));
+        }
+    }
+
+    private static boolean makesInstant(JsonNode from, JsonNode to) {
+        return List.of("DATE", "TIMESTAMP").contains(nameOfType(from))
+                && nameOfType(to).equals("TIMESTAMPTZ");
+    }
+
     private void noteLocalTimes(List<JsonNode> operands, List<Flow> flows) {
         for (JsonNode operand : operands) {
             if (operand.path("type").asText().equals("OPERATOR_CAST") && !isAsked(operand)) {
@@ -313,7 +335,7 @@ final class BoundPlan {
     private void noteLocalTimes(JsonNode nestedFrom, JsonNode nestedTo, Flow beside) {
         JsonNode from = elementOf(nestedFrom);
         JsonNode to = elementOf(nestedTo);
-        if (nameOfType(from).equals("TIMESTAMP") && nameOfType(to).equals("TIMESTAMPTZ")) {
+        if (makesInstant(from, to)) {
             besideLocalTimes.addAll(beside.flat().origins());
         }
         int width = fieldsOf(to).size();

@@ -137,10 +137,7 @@ final class TextUses {
                 binding.requireBinds(fill(numbered, this::literal));
                 return ambiguous(open.getFirst());
             });
-            readings.replaceAll((use, reading) ->
-                    reading == Reading.TYPED && valueOf(use) instanceof WordedText && plan.isBesideLocalTime(use)
-                            ? Reading.AS_TIMESTAMP
-                            : reading);
+            readings.replaceAll((use, reading) -> ignoresZone(use, reading, plan) ? Reading.AS_TIMESTAMP : reading);
             uses().filter(use -> variants.standInFor(use) != use && readings.containsKey(variants.standInFor(use)))
                     .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
             for (int blank : blanks) {
@@ -153,6 +150,16 @@ final class TextUses {
         }
         readings.values().removeIf(Reading.AS_GIVEN::equals);
         return Map.copyOf(readings);
+    }
+
+    /** DuckDB gives the three operands of BETWEEN one type, where PostgreSQL types each of its comparisons alone. */
+    private boolean ignoresZone(int use, Reading reading, BoundPlan plan) {
+        if (!(valueOf(use) instanceof WordedText)) {
+            return false;
+        }
+        return Exprs.isOperation(parents.getOrDefault(use, BLANK), Operator.BETWEEN)
+                ? plan.isFirstComparedWithLocalTime(use)
+                : reading == Reading.TYPED && plan.isBesideLocalTime(use);
     }
 
     /** The indexes of the parameters that have a use which is not read as it was given. */
