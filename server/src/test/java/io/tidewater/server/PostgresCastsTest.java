@@ -287,6 +287,8 @@ class PostgresCastsTest extends PostgresFixture {
                 "tz = '2027-07-05 11:00:00 BST' AND tz = TIMESTAMP WITH TIME ZONE '2027-07-05 11:00 AM BST'",
                 "ts = TIMESTAMP(3) '2027-07-05 02:00:00 PM' AND ts::TIME = '02:00:00 PM'::TIME",
                 "ts = ANY('{\"2027-07-05 02:00:00 PM\"}'::timestamp[])",
+                "(1, tz) IN ((1, '2027-07-05 12:00 CEST')) AND (1, tz) = (1, '2027-07-05 10:00:00 AM')",
+                "(1, ts) IN ((1, '2027-07-05 14:00 CEST')) AND (1, ts::TIME) = (1, '02:00:00.0 PM')",
                 "(ts, 1) = ('2027-07-05 02:00 PM', 1) AND day = '2027-07-05 02:00:00 PM'"
             })
     void aLiteralsWordMeansWhatItDoesInPostgres(String condition) throws SQLException {
@@ -319,14 +321,6 @@ class PostgresCastsTest extends PostgresFixture {
         assertThat(run("SELECT max(n) FROM (SELECT 10 AS n UNION SELECT '9')")).containsExactly("9");
         assertThat(run("SELECT (TIMESTAMPTZ '2027-07-05 10:00', 1) = ('2027-07-05 12:00:00+02', 1)"))
                 .containsExactly("f");
-    }
-
-    /** A known issue: the literal is compared as text. PostgreSQL finds the row. */
-    @Test
-    void expectedFailureOfAWordedLiteralBesideAnInstantInARow() throws SQLException {
-        createMoments();
-        assertThat(run("SELECT tz = '2027-07-05 12:00 CEST', (1, tz) IN ((1, '2027-07-05 12:00 CEST')) FROM moments"))
-                .containsExactly("t|f");
     }
 
     /** A known issue: each use has its own type. In PostgreSQL the first use types both, and this is true. */

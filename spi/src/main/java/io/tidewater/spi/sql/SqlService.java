@@ -6,7 +6,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -49,6 +49,7 @@ public interface SqlService {
     /**
      * The indexes of the texts that the statement would take as BLOBs or as times, if they stood there as literals. Each begins with
      * {@code \x}, or is a time with a word. Its parameters are the values and then the texts. There are none if it does not parse.
+     * Each index maps to the type that its time must be cast to, as in a row, or to "" if its spelling suffices.
      */
-    Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access);
+    Map<Integer, String> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access);
 }

@@ -125,8 +125,8 @@ public final class Planner {
         return found.isEmpty() ? statement : statement.with(uses.apply(found));
     }
 
-    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs or times. */
-    public Set<Integer> findMisread(
+    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs or times, each with the type that it needs, or "". */
+    public Map<Integer, String> findMisread(
             ParsedSelect statement,
             Map<String, Source> sources,
             List<@Nullable Object> values,
@@ -141,11 +141,9 @@ public final class Planner {
                 given,
                 new Arguments(given, given.size(), Instant.EPOCH),
                 kindsIn(statement, sources));
-        return uses.changedParameters(uses.settle(new Binding(sources, deadline), targets))
-                .map(index -> index - values.size())
-                .filter(index -> index >= 0)
-                .boxed()
-                .collect(Collectors.toSet());
+        return uses.changedParameters(uses.settle(new Binding(sources, deadline), targets)).entrySet().stream()
+                .filter(entry -> entry.getKey() >= values.size())
+                .collect(Collectors.toMap(entry -> entry.getKey() - values.size(), Map.Entry::getValue));
     }
 
     private static Function<@Nullable Object, @Nullable Kind> kindsIn(

@@ -162,9 +162,18 @@ final class TextUses {
                 : reading == Reading.TYPED && plan.isBesideLocalTime(use);
     }
 
-    /** The indexes of the parameters that have a use which is not read as it was given. */
-    IntStream changedParameters(Map<Integer, Reading> readings) {
-        return uses().filter(readings::containsKey).map(use -> useOf(written.get(use)));
+    /** By index, the parameters that have a use which is not read as it was given, each with the time's type that it needs, or "". */
+    Map<Integer, String> changedParameters(Map<Integer, Reading> readings) {
+        Map<Integer, String> types = new HashMap<>();
+        readings.forEach((use, reading) -> types.put(
+                useOf(written.get(use)),
+                switch (reading) {
+                    case AS_TIME -> "TIME";
+                    case AS_TIMESTAMP -> "TIMESTAMP";
+                    case AS_TIMESTAMPTZ -> "TIMESTAMPTZ";
+                    default -> "";
+                }));
+        return types;
     }
 
     /** The statement with a constant for each use that has a reading. */

@@ -30,8 +30,8 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -235,12 +235,13 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access) {
+    public Map<Integer, String> findMisread(
+            String sql, List<@Nullable Object> values, List<String> texts, Access access) {
         Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
         try {
             return sourceOf(sql, access, deadline)
                     .map(source -> selects.findMisread(source, values, texts, access, deadline))
-                    .orElse(Set.of());
+                    .orElse(Map.of());
         } catch (RuntimeException | StackOverflowError e) {
             throw toError(e, sql);
         }

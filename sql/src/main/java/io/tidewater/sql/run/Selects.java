@@ -291,7 +291,7 @@ final class Selects {
     }
 
     /** Under the tables' current schemas. */
-    Set<Integer> findMisread(
+    Map<Integer, String> findMisread(
             Typed source, List<@Nullable Object> values, List<String> texts, Access access, Deadline deadline) {
         ParsedSelect statement = expandViews(source.statement(), access, deadline);
         Map<String, Source> sources = sources(

@@ -25,6 +25,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -85,7 +86,7 @@ final class Backend {
         return found;
     }
 
-    Set<Integer> findMisread(String sql, List<@Nullable Object> values, List<String> texts) {
+    Map<Integer, String> findMisread(String sql, List<@Nullable Object> values, List<String> texts) {
         Access access = session.access();
         return Errors.whileReading(
                 () -> services.workers().await(() -> services.sql().findMisread(sql, values, texts, access)));

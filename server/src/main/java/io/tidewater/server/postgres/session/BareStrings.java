@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -59,14 +58,14 @@ final class BareStrings {
         // A long VALUES is too much to bind, and one row tells its columns' types.
         ValueRows rows = ValueRows.of(lexemes);
         if (lexemes.getFirst().is("insert") && Arrays.stream(places).allMatch(at -> rows.columnOf(at) >= 0)) {
-            Map<Boolean, Set<Integer>> columns = new HashMap<>();
+            Map<Boolean, Map<Integer, String>> columns = new HashMap<>();
             IntPredicate isMisread = index -> columns.computeIfAbsent(
                             Casts.isHex(lexemes.get(places[index])),
                             _ -> backend.findMisread(
                                     rows.withOneOpenRow(sql),
                                     List.of(),
                                     Collections.nCopies(rows.width(), textOf(index))))
-                    .contains(rows.columnOf(places[index]));
+                    .containsKey(rows.columnOf(places[index]));
             return replace(index -> isMisread.test(index) ? meaningOf(index) : null);
         }
         int own = lexemes.stream()
@@ -75,11 +74,11 @@ final class BareStrings {
                 .reduce(values.size(), Math::max);
         boolean hasValues = own == values.size();
         try {
-            Set<Integer> misread = backend.findMisread(
+            Map<Integer, String> misread = backend.findMisread(
                     replace(index -> "$" + (own + index + 1)),
                     hasValues ? values : Collections.nCopies(own, null),
                     IntStream.range(0, places.length).mapToObj(this::textOf).toList());
-            return replace(index -> misread.contains(index) ? meaningOf(index) : null);
+            return replace(index -> misread.containsKey(index) ? cast(meaningOf(index), misread.get(index)) : null);
         } catch (TidewaterException e) {
             // It may not bind with NULLs, and is looked at again when it runs.
             if (hasValues || e.code() != ErrorCode.INVALID_SQL) {
@@ -87,6 +86,10 @@ final class BareStrings {
             }
             return sql;
         }
+    }
+
+    private static String cast(String value, String type) {
+        return type.isEmpty() ? value : "CAST(%s AS %s)".formatted(value, type);
     }
 
     private String meaningOf(int index) {
