@@ -321,6 +321,17 @@ class IdentityTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
     }
 
+    /** A known issue. Only `restore` marks a record, so one in a plain copy of the store leaps as it did the first time. */
+    @Test
+    void expectedFailureOfTheEpochsOfTwoClustersThatGoOnFromOnePlainCopy() throws IOException {
+        startWithTable();
+        byte[] copy = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
+
+        int first = goOnFrom(copy);
+
+        assertThat(goOnFrom(copy)).isEqualTo(first);
+    }
+
     @Test
     void aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster() throws IOException {
         startWithTable();
@@ -451,10 +462,19 @@ class IdentityTest extends ClusterFixture {
         VOTERS.forEach(id -> nodes.otherStores.put(id, copy));
     }
 
-    /** Returns the first epoch. */
     private int restore(ClusterRecord backup, Instant takenAt) throws IOException {
         nodes.loseDisks(VOTERS);
         plant(backup, takenAt);
+        return firstEpochAfterStart();
+    }
+
+    private int goOnFrom(byte[] copiedRecord) throws IOException {
+        nodes.loseDisks(VOTERS);
+        nodes.store.put(RECORD, copiedRecord, soon());
+        return firstEpochAfterStart();
+    }
+
+    private int firstEpochAfterStart() {
         nodes.start(VOTERS);
         return Tables.assignments(nodes.awaitLeaders())
                 .mapToInt(Assignment::epoch)
