@@ -4,12 +4,14 @@
 
 **How it showed.** A CSV file of computed numbers with a word in its last row ended `partly_written`. With that row mended, the job left 10,500 rows for 7,000 IDs, in a REAL and in a DOUBLE column.
 
-**Cause.** The word makes pandas leave the column as text, which the node reads exactly. Without it pandas reads the numbers itself, and gets the last digits of long ones wrong. The digest had every digit of a double, also for a REAL.
+**Cause.** A bad row left the parts before it in the table, so the mended job had to recognise them. But the word makes pandas leave the column as text, which the node reads exactly. Without it pandas reads the numbers itself, and gets the last digits of long ones wrong.
 
-**Fix.** A piece has two more digests. One is of the rows with REAL columns rounded as they are stored, and rows that match it are skipped. The other is of the text as pandas reads it. Rows that match only that one differ from the stored ones, so they are neither skipped nor written: the error gives `rows_written` and two ways to go on.
+**Fix.** Nothing is left to recognise. Before a split write's first batch, a node checks every part, with the code that reads a write, at `POST /v1/tables/T/check`. A bad row refuses the whole write as `not_written`.
+Only a kill, an outage or an `ALTER TABLE` in the middle now leaves a part. The digest is again of the values as they are given.
 
-Two simpler ideas were dropped. Rounding REAL in the only digest would double the rows once the column is widened to mend the job. A digest without the floats would refuse new readings for the same IDs.
+**What failed.** [One fix](mended-row-doubled-a-split-write.md) read text in the client as a column would. The next added digests of rounded REALs and of pandas' own misreading. That stopped a job with a DOUBLE column with an error,
+and still doubled rows after another parser, or with over ten open writes. Both are deleted. No digest can tell a misread float from a new reading that differs as little.
 
-**Cost.** Up to three times the hashing, for split writes to tables with floats. A job with a DOUBLE column must go on from `rows_written`, or read with `float_precision="round_trip"`. A bookmark with more than about ten pieces keeps only the first digest of the oldest, which can then still be doubled.
+**Cost.** A split write is sent twice. Writes of one batch are unchanged. A job that is killed inside a valid write, and then gives those rows other values, or text in place of numbers, writes them again: they are other rows.
 
-**Tests.** `test_mended_floats.py`, which replaces the expected failure in `test_digest.py`.
+**Tests.** In `test_split_writes.py`, `test_a_bad_row_refuses_all_so_mending_it_doubles_none`, `test_no_kind_of_bad_row_leaves_a_part` and `test_a_bad_row_after_those_of_an_earlier_process_adds_none`.

@@ -6,8 +6,10 @@
 
 **Cause.** One bad value makes pandas leave a column as text, which the node parses. The digest of the written rows hashed text and times differently.
 
-**Fix.** The digest reads each value as its column in the table does, for dicts too. Guessing from the text alone would take `007` and `7` in a TEXT column for one value, and skip a changed row. The error counts from the write's first row.
+**Fix.** [All parts are checked before one is written](mended-float-doubled-a-split-write.md). The error counts from the write's first row.
 
-**Cost.** One more call for each split write, and time to parse its text. Long floats needed [a further fix](mended-float-doubled-a-split-write.md).
+**What failed.** At first the digest read each value as its column in the table does. That did not hold for long floats.
 
-**Tests.** `test_mending_a_bad_row_doubles_none_although_it_changes_the_inferred_type` fails without the fix. `test_text_counts_as_the_value_that_its_column_reads` covers each type.
+**Cost.** A split write is sent twice.
+
+**Test.** `test_a_bad_row_refuses_all_so_mending_it_doubles_none`.

@@ -138,8 +138,8 @@ def test_rows_that_are_too_many_for_a_batch_are_split_in_order(client, table):
             [{"id": number if number < 799 else "x", "note": note} for number, note in enumerate(notes, 400)]
         )
 
-    assert (ack.sequence, refused.value.outcome, refused.value.rows_written) == (1, "partly_written", 200)
-    assert client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist() == list(range(600))
+    assert (ack.sequence, refused.value.outcome, refused.value.rows_written) == (1, "not_written", 0)
+    assert client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist() == list(range(400))
 
 
 def test_a_read_leaves_a_frozen_node(cluster, client):

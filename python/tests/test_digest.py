@@ -8,15 +8,14 @@ import pyarrow
 import pytest
 
 from tidewater.digest import Digest
-from tidewater.readings import readings_of
 
 DAYS = [datetime.datetime(2027, 1, day) for day in (1, 2, 3)]
 
 
-def digest(*parts, kind="TEXT"):
+def digest(*parts):
     whole = Digest()
     for part in parts:
-        whole = whole.followed_by(part, readings_of([{"name": "V", "type": kind}]))
+        whole = whole.followed_by(part)
     return str(whole)
 
 
@@ -54,26 +53,3 @@ def test_columns_go_by_name_and_omitted_ones_are_null(form):
 
     assert digest(form(rows)) == digest(form(same[:1]), form(same[1:]))
     assert digest(form(rows)) != digest(form([{"a": 1, "c": "x"}, {"a": 2, "c": "y"}]))
-
-
-@pytest.mark.parametrize("form", [list, pyarrow.Table.from_pylist])
-@pytest.mark.parametrize(
-    ("kind", "texts", "values"),
-    [
-        ("BOOLEAN", ["TRUE", "f"], [True, False]),
-        ("BIGINT", [" 007", "1152921504606846977"], [7, 2**60 + 1]),
-        ("INTEGER", ["1e3", "2"], [1000.0, 2.0]),
-        ("DOUBLE", ["0.10", "-inf"], [0.1, float("-inf")]),
-        ("DECIMAL(9, 2)", ["1.10", "20"], [1.1, 20.0]),
-        ("DECIMAL(9, 2)", ["1.1", "20"], [Decimal("1.10"), Decimal("20.00")]),
-        ("DATE", ["2027-01-01", "2027-01-02"], [day.date() for day in DAYS[:2]]),
-        ("TIMESTAMP", ["2027-01-01 00:00:00", "2027-01-02T01:00:00+01:00"], DAYS[:2]),
-    ],
-)
-def test_text_counts_as_the_value_that_its_column_reads(form, kind, texts, values):
-    def of(column, kind=kind):
-        return digest(form([{"v": value} for value in column]), kind=kind)
-
-    assert of([*texts, None]) == of([*values, None]) != of([*reversed(values), None])
-    assert len({of([texts[0], "?", None]), of([texts[0], "!", None]), of([texts[0], None, "?"])}) == 3
-    assert of(["007"], "TEXT") != of(["7"], "TEXT")

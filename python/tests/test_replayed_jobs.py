@@ -33,7 +33,6 @@ class Partition:
         written = body and body["sequence"] < len(self.batches)
         return {
             **{"table_id": "1", "held": True, "generation": 1, "incarnation": 1, "level": "replicated", "token": "t"},
-            "columns": [{"name": "id", "type": "BIGINT"}],
             "state": "written" if written else "not_written",
             "next_sequence": len(self.batches),
             "bookmark": self.bookmark,
@@ -44,6 +43,8 @@ class Partition:
         rows = [row["id"] for row in decoded]
         if len(rows) > BATCH_ROWS:
             raise TidewaterError("TOO_LARGE", "", outcome="not_written")
+        if path.endswith("/check"):
+            return None
         if query["sequence"] < len(self.batches):
             if query["sequence"] < len(self.batches) - 32:
                 raise TidewaterError("ALREADY_WRITTEN", "", outcome="not_written")

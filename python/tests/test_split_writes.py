@@ -121,13 +121,20 @@ def test_a_job_that_dies_after_writes_that_failed_in_part_doubles_nothing(client
 
 @pytest.mark.parametrize("bad", [190, 250, 399])
 def test_a_job_that_repeats_a_failed_write_and_the_next_doubles_neither(client, table, monkeypatch, bad):
-    client.query(f"CREATE TABLE {table}_strict (id BIGINT NOT NULL) WITH (partitions = 1)")
     written = bad // 100 * 100
+    send = Transport.send
+
+    def refuse(transport, path, seconds, body=None, *rest, **named):
+        if path.endswith("/rows") and bad in pyarrow.ipc.open_stream(body).read_all()["id"].to_pylist():
+            raise TidewaterError("OVERLOADED", "No room", outcome="not_written", retry_after_ms=10**9)
+        return send(transport, path, seconds, body, *rest, **named)
+
+    monkeypatch.setattr(Transport, "send", refuse)
 
     def job():
-        producer = client.producer(f"{table}_strict", "job")
-        with pytest.raises(TidewaterError, match="INVALID_ROW") as failure:
-            producer.write(as_arrow([None if number == bad else number for number in range(400)]))
+        producer = client.producer(table, "job")
+        with pytest.raises(TidewaterError, match="No room") as failure:
+            producer.write(as_arrow(range(400)))
         assert (failure.value.outcome, failure.value.rows_written) == ("partly_written", written)
         producer.write(as_arrow(range(1000, 1400)))
 
@@ -137,7 +144,7 @@ def test_a_job_that_repeats_a_failed_write_and_the_next_doubles_neither(client, 
             job()
     job()
 
-    assert stored(client, f"{table}_strict") == [*range(written), *range(1000, 1400)]
+    assert stored(client, table) == [*range(written), *range(1000, 1400)]
 
 
 def test_a_repeated_write_that_fails_no_more_leaves_the_next_its_beginning(client, table, monkeypatch):
@@ -169,20 +176,52 @@ def test_a_write_goes_on_in_a_restarted_cluster(cluster, client, table, monkeypa
 
 
 @pytest.mark.parametrize("form", [lambda frame: frame, lambda frame: frame.to_dict("records")])
-@pytest.mark.parametrize("bad", ["x,2027-02-28 10:00:00", "399,2027-02-30 10:00:00"])
-def test_mending_a_bad_row_doubles_none_although_it_changes_the_inferred_type(client, table, monkeypatch, form, bad):
+@pytest.mark.parametrize(
+    "bad", ["x,2027-02-28,1.5,1.5", "399,2027-02-30,1.5,1.5", "399,2027-02-28,x,1.5", "399,2027-02-28,1.5,x"]
+)
+def test_a_bad_row_refuses_all_so_mending_it_doubles_none(client, table, monkeypatch, form, bad):
+    """The word makes pandas leave its column as text. Without it, pandas reads the last digits of floats otherwise."""
     monkeypatch.setattr("tidewater.producer._MAX_BODY_BYTES", 5_000)
 
     def frame(last):
-        lines = ["id,ts", *(f"{number},2027-01-05 10:00:00" for number in range(399)), last]
+        lines = ["id,ts,kw,kwh", *(f"{n},2027-01-05,{n / 7},{n / 7}" for n in range(399)), last]
         return form(pandas.read_csv(io.StringIO("\n".join(lines)), parse_dates=["ts"]))
 
     producer = client.producer(table, "job")
-    client.query(f"ALTER TABLE {table} ADD COLUMN ts TIMESTAMP")
+    for column in ("ts TIMESTAMP", "kw REAL", "kwh DOUBLE"):
+        client.query(f"ALTER TABLE {table} ADD COLUMN {column}")
     with pytest.raises(TidewaterError, match="Row 400,") as failure:
         producer.write(frame(bad))
-    assert failure.value.outcome == "partly_written"
+    assert (failure.value.outcome, failure.value.rows_written, stored(client, table)) == ("not_written", 0, [])
 
-    client.producer(table, "job").write(frame("399,2027-02-28 10:00:00"))
+    client.producer(table, "job").write(frame("399,2027-02-28,1.5,1.5"))
+
+    assert stored(client, table) == list(range(400))
+
+
+@pytest.mark.parametrize(
+    ("last", "refusal"),
+    [({"id": None}, "Row 400, column id"), ({"id": 399, "note": "x" * 2_000}, "TOO_LARGE"), ({"di": 399}, "di")],
+)
+def test_no_kind_of_bad_row_leaves_a_part(client, table, last, refusal):
+    client.query(f"CREATE TABLE {table}_strict (id BIGINT NOT NULL, note TEXT)")
+
+    with pytest.raises(TidewaterError, match=refusal) as failure:
+        client.producer(f"{table}_strict").write([*as_dicts(range(399)), last])
+
+    assert (failure.value.outcome, stored(client, f"{table}_strict")) == ("not_written", [])
+
+
+def test_a_bad_row_after_those_of_an_earlier_process_adds_none(client, table, monkeypatch):
+    fail_once(monkeypatch, 0, arrives=True)
+    with pytest.raises(TidewaterError, match="No answer"):
+        client.producer(table, "job").write(as_dicts(range(400)))
+    producer = client.producer(table, "job")
+
+    with pytest.raises(TidewaterError, match="Row 400,") as failure:
+        producer.write(as_dicts([*range(399), "x"]))
+    assert (failure.value.outcome, failure.value.rows_written) == ("partly_written", 100)
+    assert stored(client, table) == list(range(100))
+    client.producer(table, "job").write(as_dicts(range(400)))
 
     assert stored(client, table) == list(range(400))

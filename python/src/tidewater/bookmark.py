@@ -1,16 +1,12 @@
 """What a producer stores with its batches, so that a later process can go on with its split writes."""
 
 import re
-from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from tidewater.digest import Digest
 from tidewater.encoding import Sliceable
-from tidewater.floats import as_pandas_reads, as_stored
-from tidewater.readings import Reading
 
-_MAX_CHARACTERS = 512
-# As many as fit in those with one digest each.
+# As many as fit in a bookmark's 512 characters.
 MAX_PIECES = 20
 
 
@@ -19,45 +15,16 @@ class Piece:
     """Consecutive rows that are in the table, of a write that has not finished."""
 
     rows: int
-    #: Of the rows as given. A mended job may have widened a REAL column, so this one has every digit.
     digest: str
-    #: Of the rows `as_stored` and `as_pandas_reads`.
-    stored: str
-    by_pandas: str
-    #: By these the digests can grow. An inherited piece has none.
-    states: tuple[Digest, ...] = field(default=(Digest(),) * 3, compare=False)
+    #: By this it can grow. An inherited piece has none.
+    state: Digest = field(default_factory=Digest, compare=False)
 
-    @staticmethod
-    def parse(text: str) -> "Piece":
-        rows, digest, stored, by_pandas, *_ = f"{text}::".split(":")
-        return Piece(int(rows), digest, stored or digest, by_pandas or digest)
-
-    def __str__(self) -> str:
-        others = ["" if other == self.digest else other for other in (self.stored, self.by_pandas)]
-        return ":".join([str(self.rows), self.digest, *others]).rstrip(":")
-
-    def followed_by(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Piece":
-        given = self.states[0].followed_by(rows, readings)
-        stored, by_pandas = (
-            given if form is rows and state is self.states[0] else state.followed_by(form, readings)
-            for state, form in zip(
-                self.states[1:], (as_stored(rows, readings), as_pandas_reads(rows, readings)), strict=True
-            )
-        )
-        return Piece(self.rows + len(rows), str(given), str(stored), str(by_pandas), (given, stored, by_pandas))
-
-    def is_alike(self, other: "Piece") -> bool:
-        return self.rows == other.rows and (self.digest == other.digest or self.stored == other.stored)
+    def followed_by(self, rows: Sliceable) -> "Piece":
+        state = self.state.followed_by(rows)
+        return Piece(self.rows + len(rows), str(state), state)
 
 
-NO_ROWS = Piece(0, "", "", "")
-
-
-class MisreadError(Exception):
-    """The first rows are those of an inherited piece, but for the digits that pandas reads otherwise than a node."""
-
-    def __init__(self, rows: int) -> None:
-        self.rows = rows
+NO_ROWS = Piece(0, "")
 
 
 @dataclass(frozen=True)
@@ -79,45 +46,35 @@ class Bookmark:
 
     @staticmethod
     def parse(text: str, batches: int) -> "Bookmark":
-        if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w:-]+)*", text):
+        if not re.fullmatch(r"split,\d+,\d+(,\d+:[\w-]+)*", text):
             return Bookmark()
         _, extra_batches, last_write, *pieces = text.split(",")
-        inherited = tuple(map(Piece.parse, pieces))
+        inherited = tuple(Piece(int(rows), digest) for rows, digest in (piece.split(":") for piece in pieces))
         return Bookmark(int(extra_batches), int(last_write), inherited).after_writes(batches - int(extra_batches))
 
     def __str__(self) -> str:
-        head, pieces = f"split,{self.extra_batches},{self.last_write}", list(self.pieces[-MAX_PIECES:])
-        # Where room is short, the oldest keep only their first digest.
-        for index, piece in enumerate(pieces):
-            if len(",".join([head, *map(str, pieces)])) > _MAX_CHARACTERS:
-                pieces[index] = replace(piece, stored=piece.digest, by_pandas=piece.digest)
-        return ",".join([head, *map(str, pieces)])
+        pieces = [f"{piece.rows}:{piece.digest}" for piece in self.pieces[-MAX_PIECES:]]
+        return ",".join(["split", str(self.extra_batches), str(self.last_write), *pieces])
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
         return self.inherited + self.own
 
-    def repeating(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Bookmark | None":
+    def repeating(self, rows: Sliceable) -> "Bookmark | None":
         """Takes over the longest inherited piece with which the rows begin, and beyond which they go."""
-        beginning, longest, index, misread = NO_ROWS, None, 0, 0
+        beginning, longest = NO_ROWS, None
         for length in sorted({piece.rows for piece in self.inherited if piece.rows < len(rows)}):
-            beginning = beginning.followed_by(rows[beginning.rows : length], readings)
-            if alike := [number for number, piece in enumerate(self.inherited) if piece.is_alike(beginning)]:
-                longest, index, misread = beginning, alike[0], 0
-            elif any(piece.by_pandas == beginning.by_pandas for piece in self.inherited):
-                misread = length
-        if misread:
-            raise MisreadError(misread)
+            beginning = beginning.followed_by(rows[beginning.rows : length])
+            longest = beginning if beginning in self.inherited else longest
         if longest is None:
             return None
+        index = self.inherited.index(longest)
         return replace(self, inherited=self.inherited[:index] + self.inherited[index + 1 :], own=(*self.own, longest))
 
-    def after_part(
-        self, rows: Sliceable, readings: Mapping[str, Reading], extends: bool, last_write: int
-    ) -> "Bookmark":
+    def after_part(self, rows: Sliceable, extends: bool, last_write: int) -> "Bookmark":
         """After a batch that does not finish its write."""
         own = self.own if extends else (*self.own[-MAX_PIECES:], NO_ROWS)
-        grown = (*own[:-1], own[-1].followed_by(rows, readings))
+        grown = (*own[:-1], own[-1].followed_by(rows))
         return Bookmark(self.extra_batches + 1, max(self.last_write, last_write), self.inherited, grown)
 
     def after_writes(self, finished: int) -> "Bookmark":

@@ -10,7 +10,6 @@ import pyarrow.compute
 from pyarrow import types
 
 from tidewater.encoding import Sliceable, is_missing, to_json
-from tidewater.readings import DECIMAL, Reading
 
 _EXACT_IN_A_FLOAT = 2.0**53
 _ANY_DECIMAL = pyarrow.decimal256(76, 38)
@@ -19,18 +18,17 @@ _ANY_DECIMAL = pyarrow.decimal256(76, 38)
 class Digest:
     """Of a run of rows. It depends neither on how they were sliced, nor on the types that were inferred for them.
 
-    One null in a later row makes pandas take a column's whole numbers for floats, and one bad value makes it leave the
-    column as text. Mending that row turns them back, so each value counts as its column in the table reads it.
+    One null in a later row makes pandas take a column's whole numbers for floats.
     """
 
     def __init__(self) -> None:
         #: A hash for each aspect of each column.
         self._hashes: dict[tuple[str, str], Any] = {}
 
-    def followed_by(self, rows: Sliceable, readings: Mapping[str, Reading]) -> "Digest":
+    def followed_by(self, rows: Sliceable) -> "Digest":
         longer = Digest()
         longer._hashes = {key: state.copy() for key, state in self._hashes.items()}
-        for name, aspect, data in _of_dicts(rows, readings) if isinstance(rows, list) else _of_arrow(rows, readings):
+        for name, aspect, data in _of_dicts(rows) if isinstance(rows, list) else _of_arrow(rows):
             longer._hashes.setdefault((name, aspect), hashlib.sha256()).update(data)
         return longer
 
@@ -41,58 +39,35 @@ class Digest:
         return base64.urlsafe_b64encode(hashlib.sha256(to_json(hashes)).digest()).decode()[:11]
 
 
-def _of_dicts(rows: list[Mapping[str, Any]], readings: Mapping[str, Reading]) -> Iterator[tuple[str, str, Any]]:
-    def stored(name: str, value: object) -> object:
-        read = readings[name].of(value) if name in readings else None
-        value = value if read is None else read
-        return int(value) if isinstance(value, float) and value.is_integer() else value
-
+def _of_dicts(rows: list[Mapping[str, Any]]) -> Iterator[tuple[str, str, Any]]:
     def plain(row: Mapping[str, Any]) -> dict[str, Any]:
         values = {str(name).lower(): value for name, value in row.items() if not is_missing(value)}
-        return {name: stored(name, value) for name, value in sorted(values.items())}
+        return {
+            name: int(value) if isinstance(value, float) and value.is_integer() else value
+            for name, value in sorted(values.items())
+        }
 
     for first in range(0, len(rows), 10_000):
         yield "", "rows", to_json([plain(row) for row in rows[first : first + 10_000]])[1:-1] + b","
 
 
-def _of_arrow(
-    rows: "pyarrow.Table | pyarrow.RecordBatch", readings: Mapping[str, Reading]
-) -> Iterator[tuple[str, str, Any]]:
+def _of_arrow(rows: "pyarrow.Table | pyarrow.RecordBatch") -> Iterator[tuple[str, str, Any]]:
     for batch in rows.to_batches() if isinstance(rows, pyarrow.Table) else [rows]:
         for name, column in zip(batch.schema.names, batch.columns, strict=True):
-            for aspect, values in _aspects(column, readings.get(name.lower())):
+            for aspect, values in _aspects(column):
                 if len(values):
                     yield name.lower(), aspect, _bytes_of(values)
 
 
-def _aspects(column: Any, reading: Reading | None) -> Iterator[tuple[str, Any]]:
+def _aspects(column: Any) -> Iterator[tuple[str, Any]]:
     """Arrays of fixed width and without nulls, which together tell the column's values."""
     if isinstance(column, pyarrow.ExtensionArray):
         column = column.storage
     if types.is_dictionary(column.type):
         column = _widened(column.dictionary).take(column.indices)
     column = _widened(column)
-    nulls = column.is_null().cast("uint8")
-    if reading and (reading is DECIMAL or types.is_large_binary(column.type)):
-        read = _read(column, reading)
-        unread = column.filter(read.is_null()).drop_null()
-        yield from ((f"unread {aspect}", data) for aspect, data in _of_values(unread))
-        column = read
-    # 0 for a value, 1 for one that could not be read, 2 for null.
-    yield "nulls", pyarrow.compute.add(nulls, column.is_null().cast("uint8"))
-    yield from _of_values(column.drop_null())
-
-
-def _read(values: Any, reading: Reading) -> Any:
-    encoded = (values.cast("float32") if types.is_float16(values.type) else values).dictionary_encode()
-    distinct = (
-        value.decode(errors="replace") if isinstance(value, bytes) else value
-        for value in encoded.dictionary.to_pylist()
-    )
-    return pyarrow.array([reading.of(value) for value in distinct], reading.arrow_type).take(encoded.indices)
-
-
-def _of_values(values: Any) -> Iterator[tuple[str, Any]]:
+    yield "nulls", column.is_null().cast("uint8")
+    values = column.drop_null()
     if types.is_integer(values.type):
         floats = values.cast("float64", safe=False)
         yield "numbers", floats

@@ -7,10 +7,9 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
-from tidewater.bookmark import MAX_PIECES, Bookmark, MisreadError
+from tidewater.bookmark import MAX_PIECES, Bookmark
 from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
-from tidewater.readings import readings_of
 from tidewater.transport import Transport, attempt_seconds, retry
 
 Level: TypeAlias = Literal["accepted", "replicated", "durable"]
@@ -50,17 +49,18 @@ class _Write:
     #: What is still to be written, last rows first.
     parts: list[Sliceable]
     rows_written: int = 0
+    #: Whether a node has found all those rows fit for the table.
+    is_checked: bool = False
     #: Whether its next part belongs to the bookmark's last piece.
     extends: bool = False
     #: The batch of the next part, while it is on its way or its outcome is unknown.
     uncertain: _Batch | None = None
 
     def halve(self) -> None:
-        part = self.parts[-1]
-        self.parts[-1:] = [part[len(part) // 2 :], part[: len(part) // 2]]
+        self.parts[-1:] = _halves(self.parts[-1])
 
     def skip(self, rest: Sliceable, rows: int) -> None:
-        """Cuts the rest as the call did that wrote its first rows, so a part that was refused is refused again."""
+        """Cuts the rest as the call did that wrote its first rows."""
         self.parts, self.extends = [rest], True
         end = self.rows_written + rows
         while self.rows_written < end:
@@ -82,9 +82,7 @@ class Producer:
         self._path = path
         self._id = producer_id
         self._timeout = timeout
-        table = transport.call(path, timeout)
-        self._table_id = table["table_id"]
-        self._readings = readings_of(table["columns"])
+        self._table_id = transport.call(path, timeout)["table_id"]
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._write: _Write | None = None
@@ -109,8 +107,8 @@ class Producer:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
 
         Rows that are too many for one batch are split into several, in order, and the last one's Ack covers them all.
-        They count as one write. If this raises an error whose outcome is "unknown", or is interrupted, call `settle`
-        before anything else.
+        They count as one write, and one bad row refuses them all. If this raises an error whose outcome is "unknown",
+        or is interrupted, call `settle` before anything else.
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
@@ -118,7 +116,9 @@ class Producer:
             rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
         )
         write = _Write(level, [whole])
-        self._skip_written(write, whole)
+        while self._bookmark.inherited and (bookmark := self._bookmark.repeating(rest := whole[write.rows_written :])):
+            self._bookmark = bookmark
+            write.skip(rest, bookmark.own[-1].rows)
         # A call that goes on with a failed one needs a piece of its own only for a job that restarts from that call.
         if len(self._bookmark.pieces) >= MAX_PIECES and self._bookmark.own and len(whole) == self._rows_left:
             write.extends = True
@@ -176,37 +176,15 @@ class Producer:
     ) -> None:
         self.flush()
 
-    def _skip_written(self, write: _Write, whole: Sliceable) -> None:
-        bookmark = self._bookmark
-        try:
-            while bookmark.inherited and (
-                repeated := bookmark.repeating(rest := whole[write.rows_written :], self._readings)
-            ):
-                bookmark = repeated
-                write.skip(rest, bookmark.own[-1].rows)
-        except MisreadError as misread:
-            self._open_calls += 1
-            written = write.rows_written + misread.rows
-            message = (
-                f"An earlier process wrote the first {written} rows, with floats whose last digits pandas now reads"
-                ' otherwise. Write only the rows after those, or give read_csv float_precision="round_trip"'
-            )
-            error = TidewaterError("INVALID_REQUEST", message, outcome="partly_written")
-            error.rows_written = written
-            raise error from None
-        self._bookmark = bookmark
-
     def _finish(self, write: _Write) -> Ack:
         self._write = write
         while True:
             try:
-                ack = self._write_part(write)
+                if len(write.parts) > 1 and not write.is_checked:
+                    write.parts, write.is_checked = self._checked(write), True
+                ack = self._write_or_halve(write)
             except TidewaterError as error:
-                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(write.parts[-1]) > 1:
-                    write.halve()
-                    continue
                 error.rows_written = write.rows_written
-                _count_from_first_row(error)
                 if not write.uncertain:
                     self._write = None
                     if write.parts and write.rows_written:
@@ -219,9 +197,41 @@ class Producer:
                 if not write.uncertain and not write.rows_written:
                     self._write = None
                 raise
-            if not write.parts:
+            if ack and not write.parts:
                 self._write = None
                 return ack
+
+    def _checked(self, write: _Write) -> list[Sliceable]:
+        """The parts, cut to fit. A bad row thus leaves nothing behind that the mended rows would have to match."""
+        unchecked, checked = list(write.parts), list[Sliceable]()
+        while unchecked:
+            part = unchecked.pop()
+            try:
+                self._check(*_encode(part))
+                checked.append(part)
+            except TidewaterError as error:
+                if error.code != "TOO_LARGE" or len(part) <= 1:
+                    _count_from_first_row(error, write.rows_written + sum(map(len, checked)))
+                    raise
+                unchecked += _halves(part)
+        return checked[::-1]
+
+    def _check(self, body: bytes, content_type: str, arguments: dict[str, str]) -> None:
+        path, query = f"{self._path}/check", {"table_id": self._table_id, **arguments}
+        retry(
+            lambda left: self._transport.send(path, attempt_seconds(left, body), body, content_type, query),
+            self._timeout,
+        )
+
+    def _write_or_halve(self, write: _Write) -> Ack | None:
+        try:
+            return self._write_part(write)
+        except TidewaterError as error:
+            if error.code != "TOO_LARGE" or error.outcome != "not_written" or len(write.parts[-1]) <= 1:
+                _count_from_first_row(error, write.rows_written)
+                raise
+        write.halve()
+        return None
 
     def _write_part(self, write: _Write) -> Ack:
         if len(self._held) >= _REMEMBERED_BATCHES - 1:
@@ -243,14 +253,9 @@ class Producer:
 
     def _next_batch(self, write: _Write) -> _Batch:
         rows, before = write.parts[-1], self._bookmark
-        body, content_type, arguments = encode_rows(rows)
-        if len(body) > _MAX_BODY_BYTES:
-            raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
+        body, content_type, arguments = _encode(rows)
         if len(write.parts) > 1:
-            if not write.extends:
-                # The next process will know the columns that have been added since this one began.
-                self._readings = readings_of(self._columns())
-            after = before.after_part(rows, self._readings, write.extends, self.next_sequence + self._open_calls - 1)
+            after = before.after_part(rows, write.extends, self.next_sequence + self._open_calls - 1)
         else:
             after = before.after_writes(self.next_sequence + 1)
         if after != before:
@@ -344,7 +349,19 @@ class Producer:
         self._incarnation = status["incarnation"]
 
 
-def _count_from_first_row(error: TidewaterError) -> None:
+def _halves(rows: Sliceable) -> list[Sliceable]:
+    """The second comes first."""
+    return [rows[len(rows) // 2 :], rows[: len(rows) // 2]]
+
+
+def _encode(rows: Sliceable) -> tuple[bytes, str, dict[str, str]]:
+    body, content_type, arguments = encode_rows(rows)
+    if len(body) > _MAX_BODY_BYTES:
+        raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
+    return body, content_type, arguments
+
+
+def _count_from_first_row(error: TidewaterError, rows_before: int) -> None:
     """A node counts a bad row within its batch, which may be a later part of the write."""
-    error.message = re.sub(r"(?<=^Row )\d+", lambda row: str(int(row[0]) + error.rows_written), error.message)
+    error.message = re.sub(r"(?<=^Row )\d+", lambda row: str(int(row[0]) + rows_before), error.message)
     error.args = (f"{error.code}: {error.message}",)

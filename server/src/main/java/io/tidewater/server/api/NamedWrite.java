@@ -6,6 +6,8 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -17,6 +19,7 @@ import io.tidewater.spi.log.Original;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One write of rows whose columns go by name. They are only ever written under the latest schema. But before they or their
@@ -79,18 +82,31 @@ final class NamedWrite {
                 .join();
     }
 
+    /** Refuses the rows as {@link #run} would, or counts them. Nothing is written. */
+    int check() {
+        return underLatestSchema(() -> {
+            ColumnBatch batch = rows.under(table.schema());
+            BatchCheck.verify(batch, table.schemas());
+            return batch.rowCount();
+        });
+    }
+
     private CompletableFuture<WriteAck> start() {
         try {
-            try {
-                return send();
-            } catch (RuntimeException e) {
-                if (TidewaterException.from(e).code() != ErrorCode.INVALID_ROW || !learnLaterSchema()) {
-                    throw e;
-                }
-                return send();
-            }
+            return underLatestSchema(this::send);
         } catch (RuntimeException e) {
             throw notWritten(e);
+        }
+    }
+
+    private <T> T underLatestSchema(Supplier<T> attempt) {
+        try {
+            return attempt.get();
+        } catch (RuntimeException e) {
+            if (TidewaterException.from(e).code() != ErrorCode.INVALID_ROW || !learnLaterSchema()) {
+                throw e;
+            }
+            return attempt.get();
         }
     }
 

@@ -37,6 +37,7 @@ public final class WriteEndpoints {
         this.services = services;
         routes.add("GET", "/v1/tables/*", this::describe);
         routes.add("POST", "/v1/tables/*/rows", this::write);
+        routes.add("POST", "/v1/tables/*/check", this::check);
         routes.add("POST", "/v1/tables/*/status", this::status);
     }
 
@@ -63,24 +64,29 @@ public final class WriteEndpoints {
     private void write(Exchange exchange, List<String> names) {
         NamedWrite write;
         try {
-            write = parse(exchange, names.getFirst());
+            Arguments arguments = Arguments.ofQuery(
+                    exchange,
+                    "producer",
+                    "sequence",
+                    "level",
+                    "generation",
+                    "incarnation",
+                    "bookmark",
+                    "blobs",
+                    "table_id");
+            write = parse(exchange, arguments, names.getFirst());
         } catch (RuntimeException e) {
             throw NamedWrite.notWritten(e);
         }
         Json.send(exchange, 200, Json.ack(write.run()));
     }
 
-    private NamedWrite parse(Exchange exchange, String tableName) {
-        Arguments arguments = Arguments.ofQuery(
-                exchange,
-                "producer",
-                "sequence",
-                "level",
-                "generation",
-                "incarnation",
-                "bookmark",
-                "blobs",
-                "table_id");
+    private void check(Exchange exchange, List<String> names) {
+        NamedWrite write = parse(exchange, Arguments.ofQuery(exchange, "blobs", "table_id"), names.getFirst());
+        Json.send(exchange, 200, Json.object().put("rows", write.check()));
+    }
+
+    private NamedWrite parse(Exchange exchange, Arguments arguments, String tableName) {
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
         if (producer.isEmpty()
