@@ -7,6 +7,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -197,6 +198,22 @@ class SqlRefusalsTest {
             assertThat(rows("SELECT count(*) FROM readings", Access.ALL)).hasToString("[[100]]");
             assertThat(refusal("FROM newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
             assertThat(refusal("DROP TABLE IF EXISTS newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        } finally {
+            cutOff = false;
+        }
+    }
+
+    /** Clients send it again only then. */
+    @Test
+    void aDefinitionIsKnownToHaveHadNoEffectOnlyIfItWasNeverProposed() {
+        assertThat(refusal("CREATE TABLE t (n INTEGER)", Access.ALL).problem().outcome())
+                .isEqualTo(Outcome.UNKNOWN);
+        cutOff = true;
+        try {
+            assertThat(refusal("CREATE TABLE t (n INTEGER)", Access.ALL)
+                            .problem()
+                            .outcome())
+                    .isEqualTo(Outcome.NOT_WRITTEN);
         } finally {
             cutOff = false;
         }

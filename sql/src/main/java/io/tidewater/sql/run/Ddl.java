@@ -80,8 +80,8 @@ final class Ddl {
 
     private void runUntilJudged(Command.Definition command, RunningQuery query) {
         boolean uncertain = false;
+        long version = versionBeforeAnyChange(query);
         for (int attempt = 1; ; attempt++) {
-            long version = names.refresh(query.deadline()).version();
             try {
                 apply(command, query);
                 // A statement that finds nothing left to do may be the retry of one that gave up waiting.
@@ -95,12 +95,23 @@ final class Ddl {
                 boolean mayHaveRaced = e.code() == ErrorCode.INVALID_SQL
                         || outcome == Outcome.NOT_WRITTEN
                         || (e.code() == ErrorCode.NOT_FOUND && outcome == null);
-                if (!mayHaveRaced
-                        || attempt == MAX_ATTEMPTS
-                        || names.refresh(query.deadline()).version() == version) {
+                long judged = version;
+                if (mayHaveRaced && attempt < MAX_ATTEMPTS) {
+                    version = names.refresh(query.deadline()).version();
+                }
+                if (version == judged) {
                     throw uncertain ? ofUnknownOutcome(e) : e;
                 }
             }
+        }
+    }
+
+    /** Nothing has been proposed yet, so a client may send the statement again, as through an election. */
+    private long versionBeforeAnyChange(RunningQuery query) {
+        try {
+            return names.refresh(query.deadline()).version();
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
     }
 
