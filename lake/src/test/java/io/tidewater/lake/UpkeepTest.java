@@ -12,6 +12,7 @@ import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -20,6 +21,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -220,12 +222,10 @@ class UpkeepTest {
 
     @Test
     void anUploadThatOutlastsSeveralSweepsIsCommitted() {
-        start(Tables.readings(3));
+        start(Tables.readings(3), "compaction.enabled", "false");
         CompletableFuture<Void> release = new CompletableFuture<>();
         String key = holdAnUpload(release);
-        AtomicInteger sweeps = new AtomicInteger();
-        cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
-        await("the held file has been seen again and again", () -> sweeps.get() >= 5);
+        awaitSweeps();
         release.complete(null);
 
         cluster.awaitDurable();
@@ -234,18 +234,39 @@ class UpkeepTest {
 
     @Test
     void anUploadedSealThatWaitsForItsCommitterOutlastsSeveralSweeps() {
-        start(Tables.readings(3));
+        start(Tables.readings(3), "compaction.enabled", "false");
         ClusterState right = cluster.state();
         TablePlacement misled = new TablePlacement(right.table(Tables.ID).definition(), List.of(), "n2", 0);
         cluster.node(1).cluster().publish(new ClusterState(0, 1, right.members(), Map.of(Tables.ID, misled)));
         String key = holdAnUpload(CompletableFuture.completedFuture(null));
-        AtomicInteger sweeps = new AtomicInteger();
-        cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
-        await("the file has been seen again and again", () -> sweeps.get() >= 5);
+        awaitSweeps();
         cluster.publish();
 
         cluster.awaitDurable();
         assertThat(cluster.currentFiles()).extracting(DataFile::key).contains(key);
+    }
+
+    @Test
+    void aRunningNodeThatDoesNotAnswerTheSweeperKeepsItsUpload() {
+        start(Tables.readings(3), "compaction.enabled", "false");
+        String nowhere = "127.0.0.1:" + TestPorts.take(1);
+        IntStream.of(0, 2)
+                .forEach(node -> cluster.node(node).host().context().peers().locate("n1", nowhere));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        String key = holdAnUpload(release);
+        awaitSweeps();
+        LoopbackNode.introduce(
+                cluster.nodes().stream().map(LakeCluster.Node::host).toList());
+        release.complete(null);
+
+        cluster.awaitDurable();
+        assertThat(cluster.currentFiles()).extracting(DataFile::key).contains(key);
+    }
+
+    private void awaitSweeps() {
+        AtomicInteger sweeps = new AtomicInteger();
+        cluster.store.beforeListing = prefix -> sweeps.addAndGet(prefix.equals(Keys.table(Tables.ID)) ? 1 : 0);
+        await("the file has been seen again and again", () -> sweeps.get() >= 5);
     }
 
     private String holdAnUpload(CompletableFuture<Void> release) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a table's committer which seals are still on their way to it, so that it does not condemn their files. */
 public final class PendingSeals {
@@ -23,15 +24,23 @@ public final class PendingSeals {
 
     private PendingSeals() {}
 
-    /** Blocks, and asks every node. The seals of one that does not answer may be condemned, and are then made again. */
+    /**
+     * Blocks, and asks every node. One that runs and does not answer may have any seal. Those of one that is down may be condemned,
+     * and are then made again.
+     */
     public static long oldestBasis(Peers peers, ClusterState state, long tableId) {
         Map<String, Empty> asked = state.members().values().stream()
                 .filter(member -> member.state() != Member.State.GONE)
                 .collect(Collectors.toMap(Member::id, _ -> Empty.VALUE));
-        return peers.fanout().ask(OLDEST_BASIS, tableId, asked, Deadline.afterMillis(ASK_MILLIS)).values().stream()
-                .mapToLong(answer -> Deadline.awaitWithoutLimit(answer.exceptionally(_ -> Long.MAX_VALUE)))
+        return peers.fanout().ask(OLDEST_BASIS, tableId, asked, Deadline.afterMillis(ASK_MILLIS)).entrySet().stream()
+                .mapToLong(call -> Deadline.awaitWithoutLimit(call.getValue()
+                        .exceptionally(_ -> basisOfSilent(state.members().get(call.getKey())))))
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    private static long basisOfSilent(@Nullable Member member) {
+        return member != null && member.state().isRunning() ? 0 : Long.MAX_VALUE;
     }
 
     public static void serve(Peers peers, LongUnaryOperator oldestBasis) {
