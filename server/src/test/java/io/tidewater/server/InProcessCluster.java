@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -49,6 +50,12 @@ final class InProcessCluster implements AutoCloseable {
             assertThat(status).as(text).isEqualTo(expectedStatus);
             assertThat(json().at("/error/code").asText()).as(text).isEqualTo(code);
             return json().get("error");
+        }
+
+        private boolean missedTheController() {
+            return status == 503
+                    && text.contains("cannot reach the controller")
+                    && json().at("/error/outcome").asText("not_written").equals("not_written");
         }
     }
 
@@ -132,7 +139,7 @@ final class InProcessCluster implements AutoCloseable {
 
     void awaitServing(int node) {
         try {
-            eventually(() -> send(request(node, "/health")).status() == 200);
+            eventually(() -> serves(node));
         } catch (AssertionError e) {
             String health = IntStream.range(0, nodes.length)
                     .filter(other -> nodes[other] != null)
@@ -142,11 +149,24 @@ final class InProcessCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until the restore asks for it, and then gives the operator's word through this node. */
+    private boolean serves(int node) {
+        try {
+            return send(request(node, "/health")).status() == 200;
+        } catch (CompletionException _) {
+            // A node that starts afresh after a restore closes its port meanwhile.
+            return false;
+        }
+    }
+
+    /**
+     * Waits until the restore asks for it, and gives the operator's word through this node. Its answer says only that the word
+     * is taken, so this also waits until the voters serve.
+     */
     void discardLogs(int node) {
         eventually(() -> send(request(0, "/health")).text().contains("discard"));
         post(node, "/v1/cluster/discard-logs", Map.of("confirm", true, "timeout_ms", 120_000))
                 .ok();
+        IntStream.range(0, NODES).filter(voter -> nodes[voter] != null).forEach(this::awaitServing);
     }
 
     String storeUrl() {
@@ -172,7 +192,20 @@ final class InProcessCluster implements AutoCloseable {
         return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port(node) + path));
     }
 
+    /**
+     * A node gives the controller a second or two to confirm a name, which an election or a starved machine can outlast. That
+     * refusal has no effect, so the request is sent again. Every other answer is the test's to judge.
+     */
     Answer send(HttpRequest.Builder request) {
+        Deadline patience = Deadline.afterMillis(30_000);
+        Answer answer = sendOnce(request);
+        while (answer.missedTheController() && !patience.hasPassed()) {
+            answer = sendOnce(request);
+        }
+        return answer;
+    }
+
+    Answer sendOnce(HttpRequest.Builder request) {
         HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .join();
         return new Answer(response.statusCode(), response.body(), response);
@@ -194,7 +227,7 @@ final class InProcessCluster implements AutoCloseable {
         return post(node, "/v1/sql", Map.of("sql", sql)).ok();
     }
 
-    /** For a test's scene. DDL is refused if the controller takes 2 s to answer, as it may on a starved machine. */
+    /** For a test's scene, so it is also repeated after a refusal of unknown outcome. */
     void createTable(int node, String definition) {
         eventually(() -> {
             Answer answer = post(node, "/v1/sql", Map.of("sql", "CREATE TABLE IF NOT EXISTS " + definition));

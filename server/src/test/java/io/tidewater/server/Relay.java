@@ -1,14 +1,15 @@
 package io.tidewater.server;
 
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 
-/** A second way to a server on loopback. Once it is closed, new connections are refused. */
+/** A second way to a server on loopback. Once it is closed, new connections are refused, since no other test is given its port. */
 final class Relay implements AutoCloseable {
-    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener = new ServerSocket(TestPorts.take(1), 0, InetAddress.getLoopbackAddress());
 
     Relay(String targetUrl) throws IOException {
         int port = URI.create(targetUrl).getPort();
