@@ -1,12 +1,17 @@
-# Old nodes acknowledge rows after a backup is restored into their bucket
+# Old nodes acknowledged rows after a backup was restored into their bucket
 
-**Found by** an independent tester (a model), on the store and the controller. It is still open.
+**Found by** an independent tester (a model), on the store and the controller.
 
-**How it showed.** Nodes were paused while their bucket was emptied and restored. Afterwards they acknowledged `replicated` writes for about 20 s, until their next seal.
+**How it showed.** Nodes were paused while their bucket was emptied and restored. After the new cluster had started, they acknowledged `replicated` writes for about 20 s, until their next seal.
 None could become durable. Two of three still answered reads from the old history a minute later.
 
-**Cause.** The old controller finds another cluster's record within seconds, but goes on renewing leases. Nodes learn of the later incarnation only when they try to commit.
+**Cause.** The old controller found another cluster's record within seconds, but took it for an outage and went on renewing leases. Nodes learned of the later incarnation only when they tried to commit.
 
-**Fix.** None was tried. Ending the leases would narrow the gap, but [not close it](old-nodes-changed-a-restored-backup.md). Stop the old nodes before a restore.
+**Fix.** A leader that finds another cluster's record stops, as one does that finds a later incarnation. Such a record renews no lease either. The new cluster's first start already waits out a look at the record and
+a lease, so the old nodes have stopped before it serves. An outage does not end the stop, and the cluster's own record does.
 
-**Test.** `IdentityTest.expectedFailureOfNodesThatKeepTheirLeasesOnAnotherClustersStore` shows the leases, not the writes.
+An emptied bucket, or a damaged record, still counts as an outage: neither says that the cluster has a successor. A leader that cannot reach the store cannot be stopped, as with any restore.
+
+**Cost.** If the leader alone is routed to another cluster's bucket, nothing fails over until that is mended. The other nodes serve on, with leases from their own store.
+
+**Test.** `IdentityTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.

@@ -18,7 +18,7 @@ A restored view had the old one's folder under `derived/`.
 as in the record, and a committer that finds a later one has all nodes refuse the table's writes. The janitor reads the tombstone before each batch of deletions, and the collector
 reads the pointer there too, not seconds earlier. Restored views and indexes get new IDs.
 
-Stopping the old nodes when their controller finds another cluster's record was rejected: they could still act for the seconds until it looks.
+Stopping the old nodes when their controller finds another cluster's record was not enough: they could still act for the seconds until it looks. It is [needed too](old-nodes-acknowledge-after-a-restore.md), for their clients.
 
 **Cost.** One GET for each batch of deletions. An old node that has seen a restored pointer serves no more until it restarts, even if its own store is put back.
 

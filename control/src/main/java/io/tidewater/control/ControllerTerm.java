@@ -83,6 +83,9 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     /** When the keeper last began a look at the record that has ended, with an answer or without. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
 
+    /** Whether the last record that the keeper could place was another cluster's, as after a backup is restored in place. */
+    private volatile boolean evicted;
+
     private volatile Map<String, String> forgottenPlaces = Map.of();
     private volatile @Nullable String storeTrouble;
     private volatile boolean ended;
@@ -138,7 +141,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
-            controller.awaitRecord(mayBeReplaced() || invitesRestore());
+            controller.awaitRecord(evicted || mayBeReplaced() || invitesRestore());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -276,6 +279,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void notReplacedAt(long millis) {
         lookedAtMillis = millis;
+        evicted = false;
+    }
+
+    @Override
+    public void foundAnotherCluster() {
+        evicted = true;
     }
 
     @Override

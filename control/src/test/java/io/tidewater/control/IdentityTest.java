@@ -254,17 +254,23 @@ class IdentityTest extends ClusterFixture {
                 .hasMessageContaining("does not hold this cluster's record");
     }
 
-    /** A known issue: they should stop serving, since nothing that they acknowledge can become durable. */
+    /** Nothing that they acknowledge there could become durable. An outage is no sign that the store is theirs again. */
     @Test
-    void expectedFailureOfNodesThatKeepTheirLeasesOnAnotherClustersStore() {
+    void nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack() {
         startWithTable();
+        byte[] own = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
         await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
+        nodes.store.setDown(true);
 
         Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
         await("earlier leases have run out", end::hasPassed);
+        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
 
+        nodes.store.setDown(false);
+        nodes.store.put(RECORD, own, soon());
         VOTERS.forEach(id -> await(id + " serves", () -> nodes.cluster(id).holdsLease()));
+        nodes.create(Tables.table(12, "notes", 3));
     }
 
     @Test

@@ -59,6 +59,7 @@ final class Site implements RecordKeeper.Leader {
     private RecordKeeper keeper;
     private long stepAtMillis;
     private boolean suspended;
+    private boolean evicted;
     private boolean overruled;
     private boolean wasOverruled;
     private long troubleUntilMillis;
@@ -206,6 +207,12 @@ final class Site implements RecordKeeper.Leader {
         if (store.record().incarnation() != incarnation()) {
             throw new AssertionError("A replaced leader was told that it may serve");
         }
+        evicted = false;
+    }
+
+    @Override
+    public void foundAnotherCluster() {
+        evicted = true;
     }
 
     @Override
@@ -250,7 +257,7 @@ final class Site implements RecordKeeper.Leader {
         if (incarnation() == 0 || scheduler.now() < pausedUntilMillis) {
             return;
         }
-        boolean byController = isLive() && !suspended;
+        boolean byController = isLive() && !suspended && !evicted;
         if (byController || (scheduler.now() >= cutUntilMillis && RecordCheck.matches(store.record(), state))) {
             checkedLeaseUntilMillis = scheduler.now() + DefinitionsLease.MILLIS;
         }
