@@ -12,7 +12,7 @@ was itself restored, whose ceiling is ahead of the clock. The clock is read at t
 started one after the other.
 
 **What is left.** This rests on the leader's clock, and on no cluster issuing more than an epoch a second for long. A cluster that also restores itself from the store
-jumps 20,000 epochs, or five and a half hours, ahead of the clock. Within that time a restored backup starts below that cluster's last tokens, and could reach
+jumps 20,000 epochs and [a random number](two-clusters-from-one-plain-copy-share-positions.md), or 6 to 42 hours, ahead of the clock. Within that time a restored backup starts below that cluster's last tokens, and could reach
 their epochs only by coincidence. Cuts are safe even then, since their schema versions follow the clock and never leap. Writes' tokens and bare positions are not.
 
 **Why that is not fixed.** Two such clusters share nothing but the backup and the clock. Each must hold 20,000 epochs in reserve to fail over without the store, and after a loss of its disks

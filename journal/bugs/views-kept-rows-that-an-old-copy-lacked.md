@@ -8,8 +8,7 @@ Either running nodes had saved pieces into the copy, or its `derived/` was newer
 **Cause.** Pieces are saved only for durable rows, so a manifest from the store was trusted. The table's next epoch then passed the lost rows, and every cut seemed to include them.
 
 **Fix.** Whoever reads a manifest from the store asks the catalog whether the record at each position of its boundary is durable, as `backup` does for an earlier backup.
-If not, it replaces the manifest with an empty one. Ignoring it would not do: a cluster that goes on from one copy twice issues the same epochs, and new rows would make the manifest look true.
-That can still happen in that case, if no node can read the manifest until the new rows have passed it in every partition.
+If not, it replaces the manifest with an empty one. Ignoring it would not do: a cluster that goes on from one copy twice can [issue the same epochs](two-clusters-from-one-plain-copy-share-positions.md), and new rows would make the manifest look true.
 
 **Cost.** Reading a manifest whose boundary is in an earlier epoch also reads the table's pointer and its newest state files. No format changes.
 

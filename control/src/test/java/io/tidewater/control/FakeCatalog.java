@@ -20,6 +20,7 @@ final class FakeCatalog implements DurableTables {
     final Set<Long> created = ConcurrentHashMap.newKeySet();
     final AtomicInteger attempts = new AtomicInteger();
     volatile ErrorCode failure;
+    volatile int highestEpoch;
 
     @Override
     public void create(TableDefinition table, long incarnation, Deadline deadline) {
@@ -36,7 +37,7 @@ final class FakeCatalog implements DurableTables {
         }
         definitions.merge(table.id(), table, (old, next) -> next.revision() > old.revision() ? next : old);
         incarnations.merge(table.id(), incarnation, Math::max);
-        return 0;
+        return highestEpoch;
     }
 
     @Override

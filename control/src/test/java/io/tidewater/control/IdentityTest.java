@@ -15,6 +15,7 @@ import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
@@ -327,15 +328,31 @@ class IdentityTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
     }
 
-    /** A known issue. Only `restore` marks a record, so one in a plain copy of the store leaps as it did the first time. */
+    /** Each draws its first epoch, so there is a third in case two meet by chance. */
     @Test
-    void expectedFailureOfTheEpochsOfTwoClustersThatGoOnFromOnePlainCopy() throws IOException {
+    void clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs() throws IOException {
         startWithTable();
+        int ceiling = nodes.record().epochCeiling();
         byte[] copy = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
 
         int first = goOnFrom(copy);
 
-        assertThat(goOnFrom(copy)).isEqualTo(first);
+        assertThat(first).isGreaterThan(ceiling);
+        assertThat(Position.of(first, 0)).isLessThan(1L << 53);
+        assertThat(List.of(goOnFrom(copy), goOnFrom(copy))).anyMatch(later -> later != first);
+    }
+
+    /** Those tables' pointers are of the incarnation that the record would lead to. */
+    @Test
+    void aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs() throws IOException {
+        startWithTable();
+        int issuedSince = nodes.record().epochCeiling() + 1;
+        nodes.catalog.highestEpoch = issuedSince;
+
+        int first = goOnFrom(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+
+        assertThat(first).isGreaterThan(issuedSince + 10_000);
+        assertThat(nodes.record().incarnation()).isEqualTo(3);
     }
 
     @Test

@@ -70,6 +70,9 @@ public record ClusterRecord(
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
 
+    /** A restore skips fewer epochs than this. Positions then stay below 2^53 through at least 13 restores. */
+    static final int MAX_SKIPPED_EPOCHS = 1 << 17;
+
     /** More changes than a cluster can make between two records, so a version is never used twice. */
     private static final long VERSION_LEAP = 1L << 32;
 
@@ -212,6 +215,14 @@ public record ClusterRecord(
                 backedUpAtSecond,
                 displacedRuns,
                 downNodes);
+    }
+
+    /**
+     * Another cluster may have gone on from a copy of this record, and nothing in the store shows that. Each starts at an epoch
+     * of its own drawing, so that one's positions are lost in the other.
+     */
+    ClusterRecord skippingEpochs(long random) {
+        return renumber(version, Math.addExact(epochCeiling, Math.floorMod(random, MAX_SKIPPED_EPOCHS)));
     }
 
     /** The record of the cluster whose voters run at these places. */

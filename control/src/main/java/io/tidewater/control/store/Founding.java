@@ -44,7 +44,7 @@ final class Founding {
     private int epochFloor;
 
     /**
-     * @param nonce random and not 0. It is the claim, and the ID of a cluster that has none
+     * @param nonce random and not 0. It is the claim, the draw of the first epoch, and the ID of a cluster that has none
      * @param objection why only an operator can allow this, if that is known already
      */
     Founding(RecordKeeper.Surroundings around, RecordStore.Stored read, long nonce, @Nullable String objection) {
@@ -64,6 +64,11 @@ final class Founding {
     /** Once it is ready, no epoch of an earlier incarnation is above this. */
     int epochFloor() {
         return epochFloor;
+    }
+
+    /** The ceiling that the record had. A table with a higher epoch is newer than the record. */
+    int foundCeiling() {
+        return found.epochCeiling();
     }
 
     RecordStore.Stored held() {
@@ -86,7 +91,8 @@ final class Founding {
             return claimed ? Status.WAITING : Status.OVERTAKEN;
         }
         boolean listening = claimed && clockMillis.getAsLong() < dueMillis;
-        ClusterRecord from = found.isPlanted() ? found.takenUpAt(wallClock.instant()) : found;
+        ClusterRecord from =
+                found.isPlanted() ? found.takenUpAt(wallClock.instant()) : found.skippingEpochs(restoring ? nonce : 0);
         long incarnation =
                 leader.prepareFounding(from, listening ? "the store to show that no live cluster is using it" : doubt);
         if (incarnation == 0) {

@@ -254,7 +254,7 @@ public final class RecordKeeper {
         }
         contested |= status == Founding.Status.CONTESTED;
         if (status == Founding.Status.READY) {
-            takeUp(attempt.held(), attempt.epochFloor(), true);
+            takeUp(attempt.held(), attempt.foundCeiling(), attempt.epochFloor(), true);
         }
         founding = null;
         return 0;
@@ -264,12 +264,12 @@ public final class RecordKeeper {
         ClusterRecord next = ownedAs(from.leap(state.incarnation()), read.record(), state);
         RecordStore.Stored after = records.replace(read, next);
         if (after.record().equals(next)) {
-            takeUp(after, from.epochCeiling(), newerThanState);
+            takeUp(after, from.epochCeiling(), from.epochCeiling(), newerThanState);
         }
     }
 
     /** Brings the tables, and then the leader, up to a record that this keeper has written. */
-    private void takeUp(RecordStore.Stored written, int epochFloor, boolean newerThanState) {
+    private void takeUp(RecordStore.Stored written, int foundCeiling, int epochFloor, boolean newerThanState) {
         ClusterRecord next = written.record();
         next.droppedTables().forEach(id -> tables.get().drop(id, Deadline.afterMillis(DEFINE_MILLIS)));
         next.tables().stream()
@@ -279,8 +279,9 @@ public final class RecordKeeper {
                 .gather(Gatherers.mapConcurrent(PARALLEL_TABLES, table -> define(table, next.incarnation())))
                 .reduce(0, Math::max);
         // The catalog can pass the ceiling only if the record itself was put back from an older copy.
-        if (seenByCatalog > epochFloor) {
-            records.replace(written, next.renumber(next.version(), Math.max(seenByCatalog, next.epochCeiling())));
+        if (seenByCatalog > foundCeiling) {
+            int ceiling = Math.max(Math.addExact(seenByCatalog, ClusterRecord.EPOCH_HEADROOM), next.epochCeiling());
+            records.replace(written, next.renumber(next.version(), ceiling));
             return;
         }
         leader.adopt(next, epochFloor, newerThanState);

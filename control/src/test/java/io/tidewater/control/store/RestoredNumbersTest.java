@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.control.Tables;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
+import io.tidewater.core.Position;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -48,10 +49,28 @@ class RestoredNumbersTest {
     @Test
     void expectedFailureOfTheEpochsOfARestoreThatMeetsAnEarlierOnesLeap() {
         ClusterRecord first = restoredAfter(0);
-        ClusterRecord beforeLosingItsDisks = first.leap(first.incarnation() + 1);
+        ClusterRecord afterLosingItsDisks = first.leap(first.incarnation() + 1).skippingEpochs(7);
 
-        assertThat(restoredAfter(ClusterRecord.EPOCH_HEADROOM).epochCeiling())
-                .isEqualTo(beforeLosingItsDisks.epochCeiling());
+        assertThat(restoredAfter(ClusterRecord.EPOCH_HEADROOM + 7).epochCeiling())
+                .isEqualTo(afterLosingItsDisks.epochCeiling());
+    }
+
+    /** A known issue. Positions below 2^53 leave room for only so many draws. */
+    @Test
+    void expectedFailureOfTheEpochsOfTwoClustersFromOnePlainCopyWhoseDrawsMeet() {
+        assertThat(BACKUP.skippingEpochs(7).epochCeiling())
+                .isEqualTo(BACKUP.skippingEpochs(7 + ClusterRecord.MAX_SKIPPED_EPOCHS)
+                        .epochCeiling());
+    }
+
+    @Test
+    void positionsStayExactAsDoublesThroughThirteenRestoresFromTheStore() {
+        ClusterRecord record = BACKUP.leap(1);
+        for (int restores = 0; restores < 13; restores++) {
+            record = record.skippingEpochs(ClusterRecord.MAX_SKIPPED_EPOCHS - 1).leap(record.incarnation() + 1);
+        }
+
+        assertThat(Position.of(record.epochCeiling() + 1, 0)).isLessThan(1L << 53);
     }
 
     /** Clients keep their routes until they see a higher version. */
