@@ -247,6 +247,44 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(transfers.list()).as("failed transfers").isNullOrEmpty();
     }
 
+    /** Each term closes a segment, and Ratis then drops those that it has applied from memory if it has more than two. */
+    @Test
+    void aSegmentThatIsDamagedUnderTheLeaderKeepsNobodyOut() throws IOException {
+        startWithTable();
+        for (int term = 0; term < 3; term++) {
+            // As after a crash, since Ratis takes a snapshot when it is closed.
+            for (String voter : VOTERS) {
+                nodes.saveDisk(voter);
+            }
+            nodes.killAll();
+            for (String voter : VOTERS) {
+                nodes.putBackDisk(voter);
+            }
+            startWithoutNewSnapshots();
+            nodes.current();
+        }
+        String emptied = nodes.leader();
+        List<String> others = nodes.votersOtherThan(emptied);
+        nodes.loseDisks(List.of(emptied));
+        nodes.create(NOTES);
+        for (String voter : others) {
+            for (Path segment : raftFiles(voter, "log_\\d+-\\d+")) {
+                byte[] bytes = Files.readAllBytes(segment);
+                bytes[bytes.length - 1] ^= 1;
+                Files.write(segment, bytes);
+            }
+        }
+        nodes.start(emptied);
+        nodes.awaitVoting(emptied);
+
+        String leader = nodes.leader();
+        nodes.kill(others.stream()
+                .filter(voter -> !voter.equals(leader))
+                .findFirst()
+                .orElseThrow());
+        nodes.create(Tables.table(13, "more", 3));
+    }
+
     @Test
     void aWrongDigestBesideTheLeadersSnapshotKeepsNobodyOut() throws IOException {
         startWithPurgedLogs();

@@ -36,11 +36,13 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -168,6 +170,7 @@ final class RaftMember implements AutoCloseable {
         }
         if (division.getInfo().isLeader()) {
             machine.mendSnapshot();
+            mendLog();
             mendVoters();
         }
     }
@@ -270,6 +273,27 @@ final class RaftMember implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    /**
+     * Ratis reads old entries from the disk for a voter that lacks them, and would try a damaged one without end. A snapshot of
+     * what is in memory takes their place.
+     */
+    private void mendLog() throws IOException {
+        RaftLog log = division.getRaftLog();
+        long[] wanted = division.getInfo().getFollowerNextIndices();
+        long first = Math.max(
+                log.getStartIndex(),
+                wanted == null ? Long.MAX_VALUE : LongStream.of(wanted).min().orElse(Long.MAX_VALUE));
+        try {
+            for (long index = first; index <= division.getInfo().getLastAppliedIndex(); index++) {
+                log.get(index);
+            }
+        } catch (RaftLogIOException e) {
+            LOG.warn("A snapshot replaces the controller's log, which cannot be read: {}", e.getMessage());
+            server.snapshotManagement(SnapshotManagementRequest.newCreate(
+                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), COMMIT_MILLIS, 1));
+        }
     }
 
     /** Releases before 0.4.0 could commit a damaged list. Ratis changes it by a joint step, once the newcomer has the log. */
