@@ -2,8 +2,8 @@ package io.tidewater.objects.policy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Copies<T> implements AutoCloseable {
     private final CompletionService<T> finished;
     private final Callable<T> attempt;
-    private final List<Future<T>> sent = new ArrayList<>();
+    private final IdentityHashMap<Future<T>, Long> sentAtMillis = new IdentityHashMap<>();
     private int running;
 
     Copies(Executor executor, Callable<T> attempt) {
@@ -26,8 +26,13 @@ final class Copies<T> implements AutoCloseable {
     }
 
     void send() {
-        sent.add(finished.submit(attempt));
+        sentAtMillis.put(finished.submit(attempt), Deadline.nowMillis());
         running++;
+    }
+
+    /** The time since this copy was sent. */
+    long millisOf(Future<T> copy) {
+        return Deadline.nowMillis() - Objects.requireNonNull(sentAtMillis.get(copy));
     }
 
     int count() {
@@ -56,6 +61,6 @@ final class Copies<T> implements AutoCloseable {
 
     @Override
     public void close() {
-        sent.forEach(copy -> copy.cancel(true));
+        sentAtMillis.keySet().forEach(copy -> copy.cancel(true));
     }
 }

@@ -204,7 +204,8 @@ public final class StorePolicy implements AutoCloseable {
             }
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (upload) {
-                pace.record(request.sizeBytes(), millis);
+                // The wait for an earlier copy that was lost says nothing of the link.
+                pace.record(request.sizeBytes(), copies.millisOf(first));
             }
             if (hedging != null) {
                 hedging.record(millis);

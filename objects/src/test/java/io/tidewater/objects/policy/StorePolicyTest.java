@@ -211,6 +211,20 @@ class StorePolicyTest {
         }
     }
 
+    /** Each is overdue after 2 s. If that counted as the link's pace, the waits would be 2, 6, 18 and 54 s. */
+    @Test
+    void lostRepliesDoNotMakeTheLinkSeemNarrow() {
+        AtomicInteger attempts = new AtomicInteger();
+        Supplier<String> upload = () -> attempts.incrementAndGet() % 2 == 1 ? hang(new CountDownLatch(0)) : "copy";
+        try (StorePolicy policy = new StorePolicy(8, 1, () -> {}, new Metrics(), "")) {
+            Request<String> request = new Request<>(Mode.UPLOAD, "write", 1 << 20, upload);
+            for (int file = 0; file < 4; file++) {
+                assertThat(policy.perform(request, BACKGROUND, Deadline.afterMillis(30_000)))
+                        .isEqualTo("copy");
+            }
+        }
+    }
+
     /** Its grace would outlast the test. */
     @Test
     void silentUploadIsGivenUpInAnOutage() throws InterruptedException {
