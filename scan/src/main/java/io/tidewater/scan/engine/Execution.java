@@ -47,16 +47,17 @@ final class Execution implements BatchStream {
     /** Runs the statement to its end, and again if it was lost through no fault of its own. */
     void produce(Supervisor supervisor) {
         try (Suspects.Seat seat = supervisor.suspects().admit(fingerprint, deadline, batches::check)) {
-            Loss loss = attempt(supervisor.process(deadline), seat);
+            Loss loss = attempt(supervisor.process(deadline), request, seat);
             for (int attempts = 1; loss != null; attempts++) {
                 boolean isVictim = loss.cause() != Loss.Cause.REFUSED && judge(loss, seat);
                 if (!(isVictim || loss.deservesRerun()) || attempts == MAX_ATTEMPTS || !bindings.rewind()) {
-                    throw loss.toException();
+                    spillOrFail(loss, supervisor, seat);
+                    break;
                 }
                 seat.shelter();
                 startOver();
                 try (Supervisor.Turn _ = supervisor.turnAfter(loss, deadline)) {
-                    loss = attempt(supervisor.process(deadline), seat);
+                    loss = attempt(supervisor.process(deadline), request, seat);
                 }
             }
             given.requireRepeated();
@@ -64,6 +65,28 @@ final class Execution implements BatchStream {
             held.release();
         } finally {
             held.close();
+        }
+    }
+
+    /** The last try, for a statement that was refused memory and may have needed it for the first rows of an order. */
+    private void spillOrFail(Loss loss, Supervisor supervisor, Suspects.Seat seat) {
+        Request spilling = request.withSql(SqlText.withSpillingLimits(request.sql()));
+        if (loss.cause() != Loss.Cause.REFUSED || spilling.sql().equals(request.sql()) || !bindings.rewind()) {
+            throw loss.toException();
+        }
+        startOver();
+        Loss again;
+        try {
+            again = attempt(supervisor.process(deadline), spilling, seat);
+        } catch (TidewaterException e) {
+            // A correlated subquery takes no such limit, and a whole sort may need more spill space than there is.
+            throw e.code() == ErrorCode.INVALID_SQL || e.code() == ErrorCode.TOO_LARGE ? loss.toException() : e;
+        }
+        if (again != null) {
+            if (again.cause() != Loss.Cause.REFUSED) {
+                judge(again, seat);
+            }
+            throw again.toException();
         }
     }
 
@@ -139,12 +162,12 @@ final class Execution implements BatchStream {
     }
 
     /** Null if the statement has come to its end. */
-    private @Nullable Loss attempt(EngineProcess process, Suspects.Seat seat) {
+    private @Nullable Loss attempt(EngineProcess process, Request statement, Suspects.Seat seat) {
         Attempt attempt = new Attempt(seat.hasTurn());
         Reply last;
         try (EngineSocket socket = process.connect(attempt)) {
             current = attempt;
-            last = converse(attempt, socket, seat);
+            last = converse(attempt, socket, statement, seat);
         } catch (IOException _) {
             return process.lose(attempt);
         } catch (RuntimeException e) {
@@ -167,13 +190,14 @@ final class Execution implements BatchStream {
     }
 
     /** Returns the last reply. Whatever happens, the engine has stopped working on the statement by then. */
-    private Reply converse(Attempt attempt, EngineSocket socket, Suspects.Seat seat) throws IOException {
+    private Reply converse(Attempt attempt, EngineSocket socket, Request statement, Suspects.Seat seat)
+            throws IOException {
         Map<Integer, Feed> feeds = new HashMap<>();
         try {
             batches.check();
             attempt.await(() -> {
-                socket.send(request);
-                return request;
+                socket.send(statement);
+                return statement;
             });
             Reply last;
             while ((last = follow(attempt.await(socket::readReply), feeds, attempt, socket)) == null) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.engine;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -88,6 +89,31 @@ class EngineProcessTest {
         }
         assertThat(process().pid()).isNotEqualTo(first);
         assertThat(rows("SELECT sum(strlen(text))::BIGINT FROM t", cells)).containsExactly(List.of(1_000L << 20));
+    }
+
+    /** DuckDB's own way makes room for over 10,000 rows of each column, which is more than the 64 MiB here. */
+    @Test
+    void theFirstOfFewWideRowsAreFound() {
+        String columns =
+                IntStream.range(0, 400).mapToObj("'x' || i AS c%d"::formatted).collect(joining(", "));
+        Statement first = new Statement(
+                "SELECT i, 'LIMIT 1', %s FROM range(100) r(i) ORDER BY i DESC LIMIT ($1) OFFSET 1".formatted(columns),
+                List.of(2),
+                Map.of());
+
+        assertThat(Results.rowsOf(engine.run(first, soon()).drain()))
+                .extracting(row -> row.subList(0, 3))
+                .containsExactly(List.of(98L, "LIMIT 1", "x98"), List.of(97L, "LIMIT 1", "x97"));
+    }
+
+    /** A known issue: a sort should spill, but DuckDB's merge keeps about 120,000 rows in memory, however wide they are. */
+    @Test
+    void expectedFailureOfASortOfManyWideRows() {
+        String sorted =
+                "SELECT min(length(text)) FROM (SELECT repeat('x', %d) || i AS text FROM range(%d) r(i) ORDER BY i DESC OFFSET 1)";
+
+        assertThat(rows(sorted.formatted(40, 4_000_000), Map.of())).containsExactly(List.of(41L));
+        assertThat(failureOf(sorted.formatted(4_000, 40_000), Map.of()).code()).isEqualTo(ErrorCode.TOO_LARGE);
     }
 
     /** The process may take 192 MiB, and the rows come to more. */

@@ -7,6 +7,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.SqlText;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -23,20 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Prepared implements AutoCloseable {
     private static final int MAX_PARAMETERS = 65_535;
     private static final Pattern PARAMETER_NAME = Pattern.compile("p?([1-9]\\d{0,4})");
-
-    /** Whatever can hold a dollar sign without being a parameter, or else a parameter. */
-    private static final Pattern TOKEN = Pattern.compile(
-            String.join(
-                    "|",
-                    "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'",
-                    "'[^']*+'",
-                    "\"[^\"]*+\"",
-                    "--[^\\n]*+",
-                    "/\\*.*?\\*/",
-                    "(?<tag>\\$(?:[A-Za-z_]\\w*+)?\\$).*?\\k<tag>",
-                    "[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+",
-                    "\\$(?<number>\\d++)"),
-            Pattern.DOTALL);
 
     /** {@code duckdb_pending_state}. */
     private static final int READY = 0;
@@ -58,9 +45,7 @@ final class Prepared implements AutoCloseable {
         if (skipsNumbers(prepared)) {
             // The C API cannot bind $3 unless $1 and $2 are used too, but it can bind $p3.
             Duck.DESTROY_PREPARE.destroy(prepared);
-            prepared = prepare(
-                    connection,
-                    TOKEN.matcher(sql).replaceAll(token -> token.group("number") == null ? "$0" : "\\$p${number}"));
+            prepared = prepare(connection, SqlText.withNamedParameters(sql));
         }
         handle = prepared;
     }

@@ -25,6 +25,10 @@ public record Request(
     /** The SQL function {@code (handle, _partition, _position)} that tells whether a row lies in a set of ranges. */
     public static final String RANGES_FUNCTION = "tidewater_in_ranges";
 
+    public Request withSql(String other) {
+        return new Request(describes, other, parameters, relations, sources, ranges, readsFiles);
+    }
+
     /**
      * What a table name stands for.
      *

@@ -1,0 +1,37 @@
+package io.tidewater.scan.engine;
+
+import java.util.regex.Pattern;
+
+/** Changes to a statement's text that keep its meaning. */
+public final class SqlText {
+    /** What is changed, or else whatever can hold such text without meaning it. */
+    private static final Pattern TOKEN = Pattern.compile(
+            String.join(
+                    "|",
+                    "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'",
+                    "'[^']*+'",
+                    "\"[^\"]*+\"",
+                    "--[^\\n]*+",
+                    "/\\*.*?\\*/",
+                    "(?<tag>\\$(?:[A-Za-z_]\\w*+)?\\$).*?\\k<tag>",
+                    "(?<limit>(?i:LIMIT)\\s++)(?=[\\d$(])",
+                    "[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+",
+                    "\\$(?<number>\\d++)"),
+            Pattern.DOTALL);
+
+    private SqlText() {}
+
+    /** {@code $3} becomes {@code $p3}. */
+    public static String withNamedParameters(String sql) {
+        return TOKEN.matcher(sql).replaceAll(token -> token.group("number") == null ? "$0" : "\\$p${number}");
+    }
+
+    /**
+     * For an order with a constant limit, DuckDB keeps the best rows in memory, with room for over 10,000 in each column. For any
+     * other limit it sorts them all, which can spill. Its optimizer cannot be set for one statement.
+     */
+    static String withSpillingLimits(String sql) {
+        return TOKEN.matcher(sql)
+                .replaceAll(token -> token.group("limit") == null ? "$0" : "$0(0 * random())::BIGINT + ");
+    }
+}
