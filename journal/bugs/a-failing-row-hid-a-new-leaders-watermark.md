@@ -10,4 +10,7 @@
 
 **Cost.** One more attempt. If the row lies before the start record, the watermark is still `null`: the new leader cannot know how far its predecessor's had got, and files do not tell where batches ended.
 
-**Test.** `StageWatermarksTest.aViewThatFailsInANewLeadersFirstStepRestsAtItsStartRecord`.
+**Test.** `StageWatermarksTest.aViewThatFailsInANewLeadersFirstStepRestsAtItsStartRecord`. `expectedFailureOfAFailedViewsWatermarkUnderALaterLeader` shows what is left.
+
+**Dropped on paper.** Halving down to the failing row gives a figure that is high enough, but it can lie inside a batch, which a read there would split. The end of that batch names a row that the view lacks.
+A figure in the manifest is too low if its leader died before saving. That leaves replicating each stage's figure before it is given out, or keeping the ends of batches in data files.
