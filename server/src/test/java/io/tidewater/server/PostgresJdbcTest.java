@@ -174,6 +174,18 @@ class PostgresJdbcTest extends PostgresFixture {
     }
 
     @Test
+    void aCancelledInsertDoesNotAskToBeSentAgain() throws SQLException {
+        run("CREATE TABLE runaway (n BIGINT)");
+        CompletableFuture<String> state = CompletableFuture.supplyAsync(
+                () -> stateOf(() -> run("INSERT INTO runaway " + ENDLESS)), task -> new Thread(task).start());
+        awaitRunning("INSERT INTO runaway%", 1);
+
+        connection.unwrap(PGConnection.class).cancelQuery();
+
+        assertThat(state.join()).isEqualTo("57014");
+    }
+
+    @Test
     void aCopyIsWrittenWholeOrNotAtAll() throws SQLException, IOException {
         run("CREATE TABLE copied (n BIGINT NOT NULL, s TEXT)");
         CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
