@@ -228,6 +228,17 @@ class PostgresBlocksTest extends PostgresFixture {
                 .containsExactly("2|null|1|30000", "3|null|null|30000", "null|4|null|1", "null|null|null|1");
     }
 
+    @Test
+    void anOmittedFirstColumnDoesNotCountEither() throws SQLException, IOException {
+        run("CREATE TABLE narrow (id UUID, n INTEGER)");
+        connection.setAutoCommit(false);
+        copy("narrow (n)", "1\n".repeat(2_200_000));
+        run("INSERT INTO narrow (n) VALUES (NULL)");
+        connection.commit();
+
+        assertThat(run("SELECT count(*), count(id), count(n) FROM narrow")).containsExactly("2200001|0|2200000");
+    }
+
     private long copy(String target, String rows) throws SQLException, IOException {
         return connection
                 .unwrap(PGConnection.class)

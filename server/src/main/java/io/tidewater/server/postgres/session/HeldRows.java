@@ -13,7 +13,7 @@ final class HeldRows implements AutoCloseable {
     private final TableDefinition table;
     private final Allowance memory;
 
-    /** A column stays empty until a batch has it, so that omitted ones take no room. The first is what rows of nulls are written as. */
+    /** A column stays empty until a batch has it, so that omitted ones take no room. Each batch has at least one. */
     private BatchBuilder rows;
 
     /** The most that {@link #rows} has held, which it still has room for. */
@@ -80,7 +80,7 @@ final class HeldRows implements AutoCloseable {
         if (batch.indexOf(column.column().fieldId()) >= 0) {
             return heldRows - column.rowCount();
         }
-        return column.rowCount() == 0 && index > 0 ? 0 : batch.rowCount();
+        return column.rowCount() == 0 ? 0 : batch.rowCount();
     }
 
     private static void requireRoom(long sizeBytes) {
