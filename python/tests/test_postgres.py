@@ -3,6 +3,7 @@
 import asyncio
 import datetime as dt
 import subprocess
+import time
 import uuid
 from collections.abc import Iterator
 from decimal import Decimal
@@ -234,3 +235,53 @@ def test_an_asyncpg_pool_takes_arrays(cluster, connection, table):
             ]
 
     assert asyncio.run(totals()) == [4, 2, 4]
+
+
+def await_a_row(connection, table):
+    deadline = time.monotonic() + 60
+    while not connection.execute(f"FROM {table} LIMIT 1").fetchall():
+        assert time.monotonic() < deadline
+
+
+def test_asyncpg_is_not_told_to_repeat_a_batch_that_has_written(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (id BIGINT, volts REAL, note TEXT)")
+    insert = f"INSERT INTO {table} VALUES ($1, $2, $3)"
+
+    class WideningMidway:
+        """asyncpg sends what it has once that fills its buffers."""
+
+        is_widened = False
+
+        def __iter__(self):
+            for number in range(20):
+                if number == 10 and not self.is_widened:
+                    await_a_row(connection, table)
+                    connection.execute(f"ALTER TABLE {table} ALTER COLUMN volts TYPE DOUBLE")
+                    self.is_widened = True
+                yield number, 0.5, "x" * 33_000
+
+    async def write() -> None:
+        writer = await asyncpg.connect(url_of(cluster))
+        with pytest.raises(asyncpg.StatementCompletionUnknownError, match="earlier statement"):
+            await writer.executemany(insert, WideningMidway())
+        await writer.executemany(insert, [(-1, 0.1, "")])
+        await writer.close()
+
+    asyncio.run(write())
+
+    assert connection.execute(f"SELECT count(*) - count(DISTINCT id), min(volts) FROM {table}").fetchone() == (0, 0.1)
+
+
+def test_a_cancel_between_statements_stops_their_request_and_no_other(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (id BIGINT)")
+    with psycopg.connect(url_of(cluster), autocommit=True) as writer:
+        with pytest.raises(psycopg.errors.QueryCanceled), writer.pipeline():
+            writer.execute(f"INSERT INTO {table} VALUES (1)")
+            writer.pgconn.flush()
+            await_a_row(connection, table)
+            writer.cancel()
+            writer.execute(f"INSERT INTO {table} VALUES (2)")
+        writer.cancel()
+        writer.execute(f"INSERT INTO {table} VALUES (3)")
+
+    assert connection.execute(f"FROM {table} ORDER BY id").fetchall() == [(1,), (3,)]

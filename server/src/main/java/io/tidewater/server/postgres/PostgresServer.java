@@ -237,7 +237,8 @@ public final class PostgresServer implements AutoCloseable {
         }
         // Its first half is shown as a process ID, which is positive.
         long cancelKey = random.nextLong() >>> 1;
-        try (Session session = new Session(services, login.access(), login.settings(), statementMillis, memory)) {
+        try (Session session =
+                new Session(services, login.access(), login.settings(), statementMillis, memory, in::turn)) {
             byCancelKey.put(cancelKey, new Client(plain, session, in, out, memory));
             out.send('K', body -> body.writeLong(cancelKey));
             new Conversation(session, in, out, memory).run();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class Session implements AutoCloseable {
             new Named<>("cursor", MAX_PORTALS, SqlState.UNKNOWN_CURSOR, SqlState.DUPLICATE_CURSOR, Portal::close);
     private final Map<String, String> reported = new HashMap<>();
     private final Supplier<Access> access;
+    private final LongSupplier turn;
     private final Backend backend;
     private final Allowance memory;
     private final Allowance stateMemory;
@@ -53,13 +55,18 @@ public final class Session implements AutoCloseable {
     /** Completing it stops what the connection is doing now. */
     private volatile CompletableFuture<Void> work = new CompletableFuture<>();
 
-    /** {@code access} is asked for every statement. */
+    /** A cancel holds for the rest of the client's turn, so that one between two statements is not lost. */
+    private volatile long cancelledTurn = -1;
+
+    /** {@code access} is asked for every statement, and {@code turn} by any thread. */
     public Session(
             Services services,
             Supplier<Access> access,
             Map<String, String> settings,
             long timeoutMillis,
-            Allowance memory) {
+            Allowance memory,
+            LongSupplier turn) {
+        this.turn = turn;
         this.memory = memory;
         this.stateMemory = memory.another();
         this.access = access;
@@ -85,6 +92,7 @@ public final class Session implements AutoCloseable {
     }
 
     public void cancel() {
+        cancelledTurn = turn.getAsLong();
         work.complete(null);
     }
 
@@ -123,7 +131,7 @@ public final class Session implements AutoCloseable {
         PostgresException error = failure instanceof PostgresException known
                 ? known
                 : Errors.of(TidewaterException.from(failure).problem());
-        return changesInRequest == 0 ? error : error.withDetail(earlierChanges());
+        return changesInRequest == 0 ? error : error.notToBeRepeated().withDetail(earlierChanges());
     }
 
     @Override
@@ -158,7 +166,7 @@ public final class Session implements AutoCloseable {
     }
 
     CompletableFuture<Void> startWork() {
-        work = new CompletableFuture<>();
+        resumeWork(new CompletableFuture<>());
         return work;
     }
 
@@ -168,6 +176,13 @@ public final class Session implements AutoCloseable {
 
     void resumeWork(CompletableFuture<Void> cancel) {
         work = cancel;
+        if (isCancelled()) {
+            cancel.complete(null);
+        }
+    }
+
+    private boolean isCancelled() {
+        return cancelledTurn == turn.getAsLong();
     }
 
     /** The variables, and what the connection has done. */
@@ -222,7 +237,7 @@ public final class Session implements AutoCloseable {
         return block != null;
     }
 
-    /** Checks that the key and the node's lease still hold, and that a failed block is only being ended. */
+    /** Checks that the key and the node's lease still hold, that nobody has cancelled, and that a failed block is only being ended. */
     void admit(Statement statement) {
         Access current = access();
         boolean allowed = statement instanceof Statement.End
@@ -235,6 +250,9 @@ public final class Session implements AutoCloseable {
         // A block can always be ended. If that writes rows, the write is checked like any other.
         if (!allowed) {
             current.requireValid();
+        }
+        if (isCancelled() && (statement instanceof Statement.End(boolean commit) ? commit : !allowed)) {
+            throw cancelled();
         }
     }
 

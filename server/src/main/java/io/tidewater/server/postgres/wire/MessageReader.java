@@ -22,6 +22,9 @@ public final class MessageReader {
     /** Up to this size a message needs no share of the budget, so that a full budget stops no ordinary statement. */
     private static final int SMALL_BYTES = 256 << 10;
 
+    /** Parse, Bind, Describe, Execute and Close, which get no answer until a Flush or Sync follows. */
+    private static final String CONTINUED_TYPES = "PBDEC";
+
     private static final int HEADER_BYTES = 5;
     private static final int YIELD_BYTES = 64 << 10;
 
@@ -31,6 +34,7 @@ public final class MessageReader {
     private final Progress progress = new Progress();
     private final byte[] lengthBytes = new byte[4];
     private volatile long idleMillis;
+    private volatile long turn;
     private char lastRequestType;
     private int unyieldedBytes;
 
@@ -56,11 +60,13 @@ public final class MessageReader {
     }
 
     public Message next() throws IOException {
+        boolean followsAnswer = CONTINUED_TYPES.indexOf(lastRequestType) < 0;
         try {
             lastRequestType = type(millis -> idleMillis = millis);
         } finally {
             idleMillis = 0;
         }
+        turn = followsAnswer ? turn + 1 : turn;
         return bounded(lastRequestType);
     }
 
@@ -75,6 +81,11 @@ public final class MessageReader {
     /** For how long the next request has been awaited. Any thread may ask. */
     public long idleMillis() {
         return idleMillis;
+    }
+
+    /** Counts the runs of messages that the client sends without awaiting an answer. Any thread may ask. */
+    public long turn() {
+        return turn;
     }
 
     public long pauseMillis() {

@@ -23,6 +23,13 @@ public final class PostgresException extends RuntimeException {
                 SqlState.NOT_SUPPORTED, "cached plan must not change result type", "", "RevalidateCachedQuery", 0);
     }
 
+    /** After some errors, drivers and frameworks send a whole request again by themselves, since PostgreSQL would have undone it. */
+    public PostgresException notToBeRepeated() {
+        return routine.isEmpty() && state != SqlState.SERIALIZATION_FAILURE && state != SqlState.UNKNOWN_STATEMENT
+                ? this
+                : new PostgresException(SqlState.COMPLETION_UNKNOWN, text(), detail, "", position);
+    }
+
     public PostgresException withDetail(String more) {
         return new PostgresException(state, text(), (detail + " " + more).strip(), routine, position);
     }
