@@ -70,9 +70,6 @@ final class SqlCommand extends Subcommand {
         if (level != null) {
             options.put("level", level);
         }
-        if (staleOk && format == StatementRunner.Format.CSV) {
-            throw new IllegalArgumentException("CSV cannot say which partitions were stale. Use table or json");
-        }
         Api api = cluster.api(timeoutMillis);
         StatementRunner runner = new StatementRunner(api, options, format, out(), err());
         if (query == null && SqlShell.isInteractive()) {

@@ -97,6 +97,20 @@ class BrokenStreamsTest {
         assertThat(result.err()).contains("Partition 3 of readings was read at an older position");
     }
 
+    @Test
+    void csvCountsThePartitionsThatWereReadAtAnOlderPosition() {
+        node.removeContext("/v1/sql");
+        node.createContext("/v1/sql", exchange -> {
+            exchange.getResponseHeaders().add("Tidewater-Behind", "2");
+            send(exchange, "n\n1\n", true);
+        });
+
+        TestCluster.Result result = TestCluster.run("sql", "FROM readings", "--stale-ok", "--format=csv", url());
+
+        assertThat(result.out()).isEqualTo("n\n1\n");
+        assertThat(result.err()).contains("read at an older position: 2");
+    }
+
     private ProcessBuilder inSmallJvm(String arguments) {
         Stream<String> java = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin/java").toString(),

@@ -63,6 +63,12 @@ class FrozenPartitionTest {
             assertThat(stale.get("rows").toString())
                     .as("the frozen partition is read at its durable position")
                     .isEqualTo("[[61]]");
+            assertThat(total(Map.of("after", tokens, "stale_ok", true, "format", "csv"))
+                            .response()
+                            .headers()
+                            .firstValueAsLong("Tidewater-Behind")
+                            .orElse(0))
+                    .isPositive();
             assertThat(total(Map.of("timeout_ms", 2_000))
                             .error(503, "UNAVAILABLE")
                             .get("message")

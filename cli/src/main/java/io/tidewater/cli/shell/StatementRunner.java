@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.net.http.HttpResponse;
 import java.util.concurrent.TimeUnit;
 
 /** Sends statements and prints their answers. CSV and JSON are the node's own, passed through. */
@@ -51,12 +52,15 @@ public final class StatementRunner {
         if (format == Format.CSV) {
             request.put("format", "csv");
         }
-        InputStream answer = api.postForStream("/v1/sql", request).body();
-        try (answer) {
+        HttpResponse<InputStream> response = api.postForStream("/v1/sql", request);
+        try (InputStream answer = response.body()) {
             if (format == Format.TABLE) {
                 summarize(ResultTable.print(answer, out), startNanos);
             } else {
                 new InputStreamReader(answer, UTF_8).transferTo(out);
+                response.headers()
+                        .firstValue("Tidewater-Behind")
+                        .ifPresent(count -> err.println("Partitions that were read at an older position: " + count));
             }
         } catch (IOException e) {
             throw new IOException("The answer broke off, so what was printed is not the whole result", e);

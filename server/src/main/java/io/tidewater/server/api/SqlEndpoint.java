@@ -116,7 +116,9 @@ public final class SqlEndpoint {
         }
         return new HttpRoutes.Reply(false, () -> {
             ByteArrayOutputStream body = new ByteArrayOutputStream();
-            format.write(new PageResult(page), body);
+            PageResult result = new PageResult(page);
+            format.write(result, body);
+            countBehind(exchange, result.head());
             exchange.send(200, format.contentType(), body.toByteArray());
         });
     }
@@ -145,9 +147,17 @@ public final class SqlEndpoint {
             Json.send(exchange, 200, ack);
             return;
         }
+        countBehind(exchange, result.head());
         Exchange.Answer answer = exchange.stream(format.contentType());
         format.write(result, answer);
         answer.end();
+    }
+
+    /** CSV has no place for them in its body. */
+    private static void countBehind(Exchange exchange, QueryPage.Head head) {
+        if (!head.behind().isEmpty()) {
+            exchange.setHeader("Tidewater-Behind", head.behind().size());
+        }
     }
 
     private static RowFormat formatOf(Exchange exchange, Arguments arguments) {
