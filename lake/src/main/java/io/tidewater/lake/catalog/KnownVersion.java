@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -149,20 +148,27 @@ public final class KnownVersion {
         return List.copyOf(gone.values());
     }
 
-    /** What a node that knows an older version needs to make this one. */
-    News newsSince(long version) {
-        return News.between(recentRoot(version).orElse(null), root, this::inMemory);
-    }
-
-    Optional<Root> recentRoot(long version) {
-        return recent.stream().filter(old -> old.version() == version).findFirst();
+    /**
+     * What a node that knows an older version, or none, needs to make this one. A number would not do, since a store that
+     * has gone back by a merge gives it to a second version.
+     */
+    News newsSince(@Nullable CommitId known) {
+        Root base = recent.stream()
+                .filter(old -> old.snapshot().commit().equals(known))
+                .findFirst()
+                .orElse(null);
+        return News.between(base, root, this::inMemory);
     }
 
     /** A late version whose boundary lies within the given positions, or 0. */
     long versionWithin(long[] positions, Deadline deadline) {
         for (Root old : recent) {
             if (liesWithin(old.boundary(), positions)) {
-                return old.version();
+                // The store may have lost a merge since, and its number may be that of later rows now.
+                return old.manifests().stream()
+                        .mapToLong(ManifestRef::lastSourceVersion)
+                        .max()
+                        .orElse(0);
             }
         }
         List<CommitId> landmarks = root.landmarks();

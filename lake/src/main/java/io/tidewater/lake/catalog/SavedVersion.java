@@ -24,11 +24,15 @@ public final class SavedVersion {
     private static final String NUMBERS = "seen";
     private static final long INTERVAL_MILLIS = 10_000;
 
-    /** @param manifests by key, the entries of those that were in memory */
-    record Content(Root root, Map<String, List<FileEntry>> manifests) {}
+    /**
+     * @param manifests by key, the entries of those that were in memory
+     * @param incarnation 0 in a file from before release 0.4.0
+     */
+    record Content(Root root, Map<String, List<FileEntry>> manifests, long incarnation) {}
 
     private final VersionFile<Content> file;
     private final Path numberFile;
+    private final long incarnation;
     private long notedVersion;
     private long savedVersion;
     private long savedFloorCount;
@@ -36,7 +40,8 @@ public final class SavedVersion {
     private long dueMillis = Threads.nowMillis();
     private boolean deleted;
 
-    SavedVersion(Path nodeDirectory, long tableId) {
+    SavedVersion(Path nodeDirectory, long tableId, long incarnation) {
+        this.incarnation = incarnation;
         file = new VersionFile<>(nodeDirectory.resolve(FOLDER).resolve(Long.toString(tableId)), Content.class);
         numberFile = nodeDirectory.resolve(NUMBERS).resolve(Long.toString(tableId));
     }
@@ -87,7 +92,7 @@ public final class SavedVersion {
         dueMillis = Threads.nowMillis() + INTERVAL_MILLIS;
         savedVersion = known.version();
         savedFloorCount = floorCount;
-        file.write(new Content(known.root(), known.newsSince(0).entries(null, _ -> null)));
+        file.write(new Content(known.root(), known.newsSince(null).entries(null, _ -> null), incarnation));
         return true;
     }
 
@@ -106,9 +111,11 @@ public final class SavedVersion {
         }
     }
 
-    /** Gives the catalog the saved version, if there is one. */
+    /** Gives the catalog the saved version, if there is one. Another incarnation's may have rows that a restore has lost. */
     void loadInto(NodeCatalog catalog) {
-        file.read().ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
+        file.read()
+                .filter(content -> content.incarnation() == incarnation || content.incarnation() == 0)
+                .ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
     }
 
     synchronized void delete() {

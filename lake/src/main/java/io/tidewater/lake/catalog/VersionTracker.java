@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -26,7 +27,11 @@ public final class VersionTracker implements AutoCloseable {
     private static final long HOLD_MILLIS = 5_000;
     private static final long SLACK_MILLIS = 2_000;
 
-    record Watch(long tableId, long incarnation, long knownVersion, boolean goneBack) {}
+    record Watch(long tableId, long incarnation, @Nullable CommitId known, boolean goneBack) {
+        long knownVersion() {
+            return known == null ? 0 : known.version();
+        }
+    }
 
     record Answer(@Nullable News news, boolean goneBack) {}
 
@@ -51,7 +56,7 @@ public final class VersionTracker implements AutoCloseable {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
-        this.saved = new SavedVersion(node.directory(), tableId);
+        this.saved = new SavedVersion(node.directory(), tableId, state.incarnation());
         this.seen = new SeenRecords(node.directory(), tableId, state.incarnation());
         this.history =
                 new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
@@ -76,7 +81,7 @@ public final class VersionTracker implements AutoCloseable {
                     }
                     return new Answer(
                             known != null && known.version() > watch.knownVersion()
-                                    ? known.newsSince(watch.knownVersion())
+                                    ? known.newsSince(watch.known())
                                     : null,
                             catalog.hasGoneBack(watch.tableId()));
                 });
@@ -158,7 +163,7 @@ public final class VersionTracker implements AutoCloseable {
                         new Watch(
                                 tableId,
                                 catalog.incarnation().number(),
-                                known == null ? 0 : known.version(),
+                                known == null ? null : known.root().snapshot().commit(),
                                 catalog.hasGoneBack(tableId)),
                         timeoutMillis);
         try {

@@ -1,9 +1,11 @@
 package io.tidewater.lake.catalog;
 
+import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
@@ -43,7 +45,7 @@ class NewsTest {
         table.commit(new Change.Replace(List.of(input), List.of(output)));
         KnownVersion after = newest();
 
-        News news = after.newsSince(before.version());
+        News news = after.newsSince(before.root().snapshot().commit());
         assertThat(news.added()).extracting(FileEntry::key).containsExactly(output.key());
         assertThat(news.appliedTo(before.root()).manifests())
                 .isEqualTo(after.root().manifests());
@@ -56,11 +58,48 @@ class NewsTest {
     }
 
     @Test
+    void newsDoesNotBuildOnALostVersionWhoseNumberWasUsedAgain() {
+        try (LoneTable goneOn = goOnWithoutAMerge();
+                PinnedVersion current = goneOn.pin()) {
+            News news = current.known().newsSince(table.root().snapshot().commit());
+
+            assertThat(news.appliedTo(news.baseVersion() == 0 ? null : table.root())
+                            .manifests())
+                    .isEqualTo(goneOn.root().manifests());
+        }
+    }
+
+    @Test
+    void aLostVersionHidesNoRowsOfTheOneThatGotItsNumber() {
+        try (LoneTable _ = goOnWithoutAMerge()) {
+            long[] lostBoundary = table.root().boundary();
+            NodeCatalog late = table.newCatalog();
+            late.adopt(table.root(), Map.of());
+
+            try (PinnedVersion current = late.pinCurrent(Tables.ID, deadline())) {
+                assertThat(current.files(List.of(), lostBoundary, deadline())).hasSize(2);
+            }
+        }
+    }
+
+    /** {@link #table} keeps the merge, and the other has two appends in its place. */
+    private LoneTable goOnWithoutAMerge() {
+        FileEntry sealed = table.append(Tables.file(1, 0, 1, 0, 0));
+        byte[] copy = table.store.bytes(Keys.pointer(Tables.ID));
+        table.commit(new Change.Replace(List.of(sealed), List.of(ofDay(0))));
+        table.store.put(Keys.pointer(Tables.ID), copy, deadline());
+        LoneTable goneOn = new LoneTable(Tables.readings(1), table.store);
+        goneOn.append(Tables.file(2, 0, 1, 0, 0));
+        goneOn.append(Tables.file(2, 0, 1, 0, 0));
+        return goneOn;
+    }
+
+    @Test
     void aNodeThatKnowsNothingGetsEveryRecentEntry() {
         List<FileEntry> files = IntStream.range(0, 30)
                 .mapToObj(_ -> table.append(Tables.file(1, 0, 1, 0, 0)))
                 .toList();
-        assertThat(newest().newsSince(0).entries(null, _ -> null).values().stream()
+        assertThat(newest().newsSince(null).entries(null, _ -> null).values().stream()
                         .flatMap(List::stream))
                 .containsExactlyInAnyOrderElementsOf(files);
     }

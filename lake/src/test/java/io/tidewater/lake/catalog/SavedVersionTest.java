@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -35,27 +36,49 @@ class SavedVersionTest {
 
     @Test
     void aVersionIsSavedAgainOnceItsManifestsHaveArrived() {
-        SavedVersion saved = new SavedVersion(directory, Tables.ID);
+        SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
         saved.save(known, true);
         known.entries(manifest, LakeCluster.deadline());
         saved.save(known, true);
 
         table.store.delete(List.of(manifest.key()), LakeCluster.deadline());
         NodeCatalog restarted = table.newCatalog();
-        new SavedVersion(directory, Tables.ID).loadInto(restarted);
+        new SavedVersion(directory, Tables.ID, 1).loadInto(restarted);
         assertThat(restarted.newest(Tables.ID).entries(manifest, LakeCluster.deadline()))
                 .extracting(FileEntry::key)
                 .containsExactly(file.key());
     }
 
     @Test
+    void aVersionFromBeforeARestoreIsNotTakenUp() {
+        new SavedVersion(directory, Tables.ID, 1).save(known, true);
+
+        NodeCatalog restarted = table.newCatalog();
+        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted);
+
+        assertThat(restarted.newest(Tables.ID)).isNull();
+    }
+
+    @Test
+    void aVersionThatAnEarlierReleaseSavedIsTakenUp() {
+        record ContentOfRelease030(Root root, Map<String, List<FileEntry>> manifests) {}
+        new VersionFile<>(directory.resolve("catalog").resolve(Long.toString(Tables.ID)), ContentOfRelease030.class)
+                .write(new ContentOfRelease030(table.root(), Map.of()));
+
+        NodeCatalog restarted = table.newCatalog();
+        new SavedVersion(directory, Tables.ID, 2).loadInto(restarted);
+
+        assertThat(restarted.newest(Tables.ID).version()).isEqualTo(known.version());
+    }
+
+    @Test
     void aDamagedFileIsDiscardedAndTheNextVersionIsSaved() throws IOException {
-        new SavedVersion(directory, Tables.ID).save(known, true);
+        new SavedVersion(directory, Tables.ID, 1).save(known, true);
         Path path = directory.resolve("catalog").resolve(Long.toString(Tables.ID));
         Files.write(path, new byte[(int) Files.size(path)]);
 
         NodeCatalog restarted = table.newCatalog();
-        SavedVersion saved = new SavedVersion(directory, Tables.ID);
+        SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
         saved.loadInto(restarted);
         assertThat(restarted.newest(Tables.ID)).isNull();
         assertThat(path).doesNotExist();
@@ -67,7 +90,7 @@ class SavedVersionTest {
 
     @Test
     void theNumberOfAVersionOutlivesACrashBeforeTheVersionIsSaved() {
-        SavedVersion saved = new SavedVersion(directory, Tables.ID);
+        SavedVersion saved = new SavedVersion(directory, Tables.ID, 1);
         for (int commit = 0; commit < 3; commit++) {
             table.commit(new Change.RotateSnapshots());
             try (PinnedVersion version = table.pin()) {
