@@ -184,7 +184,7 @@ def test_nodes_that_hang_are_not_shown_as_well(browser, cluster, client, table):
 
     with frozen(cluster, "n2", "n3"):
         wait_for_text(browser, "behind", "durable: 3 of 3 partitions behind; partition")
-        assert text_of(browser, "summary") == "1 of 3 nodes up"
+        wait_for_text(browser, "summary", "1 of 3 nodes up")
     wait_for_text(browser, "summary", "3 of 3 nodes up")
 
     with frozen(cluster, "n1"):

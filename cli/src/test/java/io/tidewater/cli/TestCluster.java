@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.ApiException;
 import io.tidewater.cli.api.Health;
 import io.tidewater.cli.api.Http;
 import io.tidewater.cli.local.LocalCluster;
@@ -107,10 +108,21 @@ public final class TestCluster implements AutoCloseable {
         return new Api(List.of(processes.urlOf(nodeId)), api().key(), api().caFile(), TIMEOUT_MILLIS);
     }
 
+    /** A statement that had no effect because the controller was slow to confirm its names, as in an election, is sent again. */
     public JsonNode sql(String sql, String... afterTokens) throws IOException {
         ObjectNode request = Api.object().put("sql", sql);
         Arrays.stream(afterTokens).forEach(request.putArray("after")::add);
-        return api().post("/v1/sql", request);
+        Deadline patience = Deadline.afterMillis(30_000);
+        while (true) {
+            try {
+                return api().post("/v1/sql", request);
+            } catch (ApiException e) {
+                boolean hadNoEffect = e.error().path("outcome").asText("not_written").equals("not_written");
+                if (!hadNoEffect || !e.error().toString().contains("cannot reach the controller") || patience.hasPassed()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** For the Java client. */
