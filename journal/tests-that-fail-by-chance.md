@@ -93,3 +93,17 @@ seconds at a time. That showed the first race below. The others come from readin
 | `LeastNodeTest` waited for stages through a client that gives a node's health 2 s | It asks the node itself |
 
 A process that is stopped for over half of the time, in pauses longer than an election, may still not start or restore its cluster within two minutes. Three such runs failed so, and nothing was changed for that.
+
+## A question asked before the answer was due
+
+CI refused a commit because `SurvivorsTest` got `UNAVAILABLE` for its first query after `discard-logs`. That command answers once the operator's word is taken, and a node gets its lease a moment later. In one restore of eight the
+lease came 0.1 s after the answer, and in none did it lapse in the next 12 s. The product claimed nothing, so the fixture now waits until the voters serve.
+
+| Option | Verdict |
+|---|---|
+| The fixture repeats every refusal that has a retry hint | No. Several tests are there to show that a stopping node or a frozen partition refuses nobody |
+| It repeats a request that a node without a lease refused | No. A lease that lapses in a healthy cluster is a bug, which any test should show |
+| It repeats a request that had no effect because the controller was slow to confirm a name | Yes. The clients now [do so too](bugs/a-definition-that-was-never-proposed-had-no-outcome.md) |
+
+Two tests of held uploads could fail in two ways: a lone file is rewritten after 3 s, and [a late answer condemned its seal](bugs/a-seal-was-condemned-when-its-node-answered-late.md).
+Two of `OldCopyTest` still need a node to answer one question within the product's 2 s.
