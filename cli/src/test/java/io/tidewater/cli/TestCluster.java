@@ -117,8 +117,11 @@ public final class TestCluster implements AutoCloseable {
             try {
                 return api().post("/v1/sql", request);
             } catch (ApiException e) {
-                boolean hadNoEffect = e.error().path("outcome").asText("not_written").equals("not_written");
-                if (!hadNoEffect || !e.error().toString().contains("cannot reach the controller") || patience.hasPassed()) {
+                boolean hadNoEffect =
+                        e.error().path("outcome").asText("not_written").equals("not_written");
+                if (!hadNoEffect
+                        || !e.error().toString().contains("cannot reach the controller")
+                        || patience.hasPassed()) {
                     throw e;
                 }
             }
