@@ -20,6 +20,7 @@ import io.tidewater.log.wal.Disk;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.Original;
@@ -138,7 +139,9 @@ public final class LogNode {
     }
 
     public void onMessage(String from, Envelope envelope) {
-        if (!isRegistered() || envelope.incarnation() != partitions.state().incarnation()) {
+        if (!isRegistered()
+                || envelope.incarnation() != partitions.state().incarnation()
+                || isDisplaced(from, envelope.runId())) {
             return;
         }
         switch (envelope.message()) {
@@ -383,6 +386,19 @@ public final class LogNode {
         } else if (assignment.leader().equals(local.nodeId()) && assignment.leaderRunId() == local.runId()) {
             recoveries.begin(partition, previous);
         }
+    }
+
+    /**
+     * Whether another run of that node is the registered one, and still pings. Once that falls silent any run is heard, since
+     * this node's state may be old.
+     */
+    private boolean isDisplaced(String nodeId, long runId) {
+        Upstream known = upstreams.get(nodeId);
+        if (known == null || known.runId() == runId || local.now() >= known.grantedUntilMillis()) {
+            return false;
+        }
+        Member registered = partitions.state().members().get(nodeId);
+        return registered != null && registered.runId() == known.runId();
     }
 
     private Upstream upstream(String nodeId, long runId) {
