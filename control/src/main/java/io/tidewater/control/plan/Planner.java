@@ -77,6 +77,8 @@ public final class Planner {
                 if (next.isPresent() || restarted) {
                     table.appointCommitter(next.orElse(table.committer()));
                 }
+            } else if (nodes.health().isLost(committer.id())) {
+                chooseCommitter().filter(next -> !nodes.health().isLost(next)).ifPresent(table::appointCommitter);
             }
         }
         return unresolved;
@@ -152,7 +154,9 @@ public final class Planner {
                 .filter(member -> member.state() == Member.State.UP && nodes.isRunning(member))
                 .filter(member -> member.roles().contains(Member.Role.INGEST)
                         || member.roles().contains(Member.Role.QUERY))
-                .min(Comparator.<Member, Integer>comparing(member -> duties.getOrDefault(member.id(), 0))
+                .min(Comparator.<Member, Boolean>comparing(
+                                member -> nodes.health().isLost(member.id()))
+                        .thenComparing(member -> duties.getOrDefault(member.id(), 0))
                         .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
                         .thenComparing(member -> ring.contains(member.id())))
                 .map(Member::id);

@@ -201,6 +201,26 @@ class SimulationTest {
     }
 
     @Test
+    void aNodeThatWasReplacedForItsLinksCommitsNoTable() {
+        Simulation cluster = new Simulation(1, 5, 0);
+        createTables(cluster, 10, 10, 10, 10, 10);
+        cluster.settle();
+        assertThat(cluster.state().tables().values())
+                .anyMatch(table -> table.committer().equals("n3"));
+
+        cluster.nodes.get("n3").cutFrom.addAll(List.of("n0", "n2", "n4"));
+        cluster.run(10_000 + Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(cluster.request(new Command.CreateTable(Tables.table(6, "later", 10)))
+                        .refusal())
+                .isNull();
+
+        assertThat(cluster.state().tables().values())
+                .hasSize(6)
+                .noneMatch(table -> table.committer().equals("n3"));
+    }
+
+    @Test
     void aSplitBetweenTwoZonesReplacesNobody() {
         Simulation cluster = new Simulation(1, 6, 3);
         createTables(cluster, 30);

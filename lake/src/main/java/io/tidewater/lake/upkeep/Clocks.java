@@ -21,8 +21,9 @@ public final class Clocks {
 
     record Reading(long millis) {}
 
-    private static final Method<Empty, Reading> READ =
-            Method.of(330, "lake.clock", Method.Lane.CONTROL, Empty.class, Reading.class);
+    private static final Method<Empty, Reading> READ = Method.of(
+                    330, "lake.clock", Method.Lane.CONTROL, Empty.class, Reading.class)
+            .withDetours();
 
     private Clocks() {}
 
