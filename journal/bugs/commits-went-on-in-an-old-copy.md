@@ -24,6 +24,17 @@ Stopping every table when one has gone back was rejected, since one bad pointer 
 
 **Cost.** Each node writes another 24 bytes for each version with new records. A committer makes one small call to each run of each node, and waits up to 2 s for one that is silent and not yet counted as down.
 
-**What no fix reaches.** If every node that saw the lost commits is down or has lost that count, nothing in the cluster knows of them.
+**What is left.** If every node that saw the lost commits is down or has lost that count, nothing in the cluster knows of them. On six processes: three were killed, the other three committed and were killed,
+the store went back, and the first three started and made rows `durable` in it.
 
-**Test.** `OldCopyTest`. Its expected failure shows what no fix reaches.
+A fix was built and undone: a writer committed only once most replicas of every partition had given their count. That stopped the scene above. But with a sound store and two nodes of six killed, the two tables
+that got a new committer took no `durable` row in any partition. Without it, 10 of 14 writes to each passed. So an ordinary fault broke the promise that a wait depends only on its own partitions, for the sake of a store that loses what it acknowledged.
+
+No rule gives both. Take two groups of nodes, each with a quorum of some partition, and only the first with the voters. To the first, these look the same, on its disks and in the store:
+
+1. The second group died, and committed nothing.
+2. The second group was cut off, committed and died, and the store then lost those commits.
+
+It must commit in the one and must not in the other. Only forbidding commits without the controller's quorum would tell them apart, and partitions must work through its loss. Lost disks defeat that too.
+
+**Test.** `OldCopyTest`. Its expected failure shows what is left.

@@ -374,6 +374,33 @@ class DerivedLifecycleTest {
     }
 
     @Test
+    void anIndexIsMadeAgainIfAnOldCopyOfTheTableHasAColumnThatItsPiecesLack() {
+        start(List.of(), List.of(INDEX));
+        TableDefinition copied = table.definition();
+        Schema narrower = new Schema(2, List.of(Readings.TS, Readings.FEEDER, Readings.NOTE), 6);
+        table.define(new TableDefinition(
+                7, "readings", 2, 6, List.of(copied.schema(), narrower), 3, 0, 0, List.of(), List.of(INDEX)));
+        write(1, 50);
+        cluster.awaitSaved(INDEX_PIECES);
+        cluster.running().forEach(cluster::kill);
+        table.define(copied);
+        table.restore();
+
+        StageCluster.NODES.forEach(cluster::start);
+        for (int round = 0; round < 8; round++) {
+            write(1, 50);
+            cluster.awaitSaved(INDEX_PIECES);
+        }
+
+        List<List<Object>> expected = Readings.testEveryRow(cluster, "oil", table.cut());
+        await("its pieces answer", () -> {
+            table.queriedRows.set(0);
+            assertThat(Readings.search(cluster, "n2", "oil", table.cut())).isEqualTo(expected);
+            return table.queriedRows.get() == 0;
+        });
+    }
+
+    @Test
     void retentionRebuildsAViewWithoutATimeKeyAndThenExpiresItsPieces() {
         start(List.of(PER_FEEDER), List.of());
         write(6, 200);

@@ -1,5 +1,6 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
@@ -201,6 +202,10 @@ public final class Keeper {
                     commit.accept(new Edit.Lose(input.key()));
                     return;
                 }
+                if (isOfAnotherHistory(pieces.getLast())) {
+                    commit.accept(new Edit.Lose(input.key()));
+                    return;
+                }
             }
             try (Piece merged = mergeOn(workers.merging, pieces, floorMicros)) {
                 replace(inputs, upload(merged), merged.floorMicros());
@@ -208,6 +213,16 @@ public final class Keeper {
         } finally {
             pieces.forEach(Piece::close);
         }
+    }
+
+    /** Whether it was made after a DROP COLUMN that the table lacks, as an old copy does, and not one that is on its way here. */
+    private boolean isOfAnotherHistory(Piece piece) {
+        if (!piece.lacksAnyOf(kind.pieceColumns(maker.table()))) {
+            return false;
+        }
+        Deadline deadline = PieceMaker.workDeadline();
+        deadline.await(parts.cluster().refresh(deadline));
+        return piece.lacksAnyOf(kind.pieceColumns(maker.table()));
     }
 
     /** Makes a piece for the store. An interrupt does not end the wait, since the caller lets go of the pieces next. */

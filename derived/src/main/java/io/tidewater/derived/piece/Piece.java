@@ -2,6 +2,7 @@ package io.tidewater.derived.piece;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.CheckedFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -105,6 +106,16 @@ public final class Piece implements AutoCloseable {
 
     public int lastFieldId() {
         return footer.lastFieldId();
+    }
+
+    /** Whether one of these had been dropped when the piece was made. */
+    public boolean lacksAnyOf(List<Column> columns) {
+        if (rowCount == 0) {
+            return false;
+        }
+        ColumnBatch first = read(0, _ -> false);
+        return columns.stream()
+                .anyMatch(column -> column.fieldId() <= lastFieldId() && first.indexOf(column.fieldId()) < 0);
     }
 
     public Bounds bounds() {
