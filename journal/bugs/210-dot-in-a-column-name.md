@@ -9,10 +9,9 @@
 **Fix.** A file has `_x2E` for each dot. Readers of the table go by field ID. Names in a file are also made unique, which mends a lead of the same
 report: a user's column called `_tidewater_dropped_3` could clash with a dropped one, and got no bounds.
 
-**Cost.** Files of earlier releases keep the dot until they are merged, and pyiceberg still fails on those. The failure is loud.
+**Files of earlier releases.** Nothing in the table's metadata helps, since pyiceberg finds the column by its field ID and then names it to Arrow as the file does, even after a rename. So upkeep writes them again, two at a time, as it does for old UUID bounds.
+To spare it each footer, a new file's key has `_` before its level in place of `-`. No release parses that character. On a cluster that 0.3.0 had written, both filters failed before the upgrade and worked within 10 s of it.
 
-**What is left to try.** Nothing in the table's metadata helps, since pyiceberg finds the column by its field ID and then names it to Arrow as the file does. Only rewriting those files would, and the catalog does not record which release wrote a file, so each footer of such a table would have to be read. That has not been built.
+**Cost.** One rewrite of the old files of a table that has ever had a dot in a column's name. Until then `system.files` calls them `outdated`, and the filter fails loudly.
 
-**Tests.** `TableFilesTest.namesInAFileHaveNoDotAndAreUnique`.
-
-**Expected to fail**, for what is left: `test_iceberg.py::test_expected_failure_of_a_filter_on_a_dotted_column_in_an_old_file`.
+**Tests.** `TableFilesTest.namesInAFileHaveNoDotAndAreUnique`, `OutdatedFilesTest` and `test_iceberg.py::test_a_column_with_a_dot_can_be_filtered_and_its_new_files_stay`.

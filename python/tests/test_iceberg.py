@@ -94,26 +94,15 @@ def test_columns_follow_their_field_ids(client, catalog, table):
     assert rows.to_pylist() == [{"id": 1, "new": "a", "gone": None}, {"id": 2**40, "new": "b", "gone": 5}]
 
 
-def test_expected_failure_of_a_filter_on_a_dotted_column_in_an_old_file(client, catalog, table, tmp_path, monkeypatch):
-    """A known issue: both filters should give one row, but releases before 0.4.0 left the dot in a file's names."""
+def test_a_column_with_a_dot_can_be_filtered_and_its_new_files_stay(client, catalog, table):
     client.query(f'CREATE TABLE {table} ("temp.max" INTEGER) WITH (partitions = 1)')
     client.producer(table).write([{"temp.max": 1}, {"temp.max": 9}], "durable")
-    outside = catalog.load_table(f"default.{table}")
-    scan = outside.scan(row_filter=GreaterThan("temp.max", 6))
-    assert scan.to_arrow().num_rows == 1
 
-    (task,) = scan.plan_files()
-    new_input = outside.io.new_input
-    with new_input(task.file.file_path).open() as file:
-        rows = pyarrow.parquet.read_table(file)
-    fields = [field.with_name(field.name.replace("_x2E", ".")) for field in rows.schema]
-    old = str(tmp_path / "old.parquet")
-    pyarrow.parquet.write_table(pyarrow.table(rows.columns, schema=pyarrow.schema(fields)), old)
-    monkeypatch.setattr(outside.io, "new_input", lambda path: new_input(old if path == task.file.file_path else path))
+    scan = catalog.load_table(f"default.{table}").scan(row_filter=GreaterThan("temp.max", 6))
 
-    assert outside.scan().to_arrow()["temp.max"].to_pylist() == [1, 9]
-    with pytest.raises(pyarrow.ArrowInvalid, match=r"No match for FieldRef\.Nested"):
-        scan.to_arrow()
+    assert scan.to_arrow()["temp.max"].to_pylist() == [9]
+    files = client.query("SELECT outdated FROM system.files WHERE table_name = $1", [table])
+    assert files.to_dicts() == [{"outdated": False}]
 
 
 def test_the_catalog_is_read_only_and_names_what_is_missing(client, catalog, table):

@@ -31,7 +31,7 @@ class HandoffSimulationTest {
     void aSeedReplays() {
         assertThat(new HandoffSimulation(7, Bug.NONE).run(STEPS))
                 .isEqualTo(new HandoffSimulation(7, Bug.NONE).run(STEPS))
-                .anyMatch(key -> key.endsWith("-1-n.parquet"));
+                .anyMatch(key -> key.endsWith("_1-n.parquet"));
     }
 
     @ParameterizedTest

@@ -24,6 +24,10 @@ public final class Keys {
     private static final int VERSION_DIGITS = 12;
     private static final String PARQUET = ".parquet";
     private static final String CHECKPOINT = ".checkpoint";
+
+    /** Stands before a data file's level. Releases before 0.4.0 put a hyphen there. */
+    private static final char ESCAPES_DOTS = '_';
+
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w.-]{1,64}");
     private static final Pattern VERSIONED = Pattern.compile(
             "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
@@ -93,8 +97,8 @@ public final class Keys {
     /** The level of a merged file whose footer is full has a leading zero. */
     public static String dataFile(long tableId, long basis, long nonce, int level, boolean isFull, String writer) {
         String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
-        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce)
-                + (isFull && level > 0 ? "-0" : "-") + level + "-" + plainWriter + PARQUET;
+        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + ESCAPES_DOTS
+                + (isFull && level > 0 ? "0" : "") + level + "-" + plainWriter + PARQUET;
     }
 
     public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {
@@ -108,6 +112,11 @@ public final class Keys {
     /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isFull}. */
     public static boolean isFull(DataFile file) {
         return file.level() > 0 && file.key().charAt(levelStart(file.key())) == '0';
+    }
+
+    /** Whether the release that wrote the file keeps dots out of its columns' names. */
+    public static boolean escapesDots(DataFile file) {
+        return file.key().charAt(levelStart(file.key()) - 1) == ESCAPES_DOTS;
     }
 
     private static int levelStart(String key) {

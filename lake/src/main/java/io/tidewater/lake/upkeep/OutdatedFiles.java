@@ -6,6 +6,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
@@ -15,9 +16,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds the files that must be written again because release 0.2.0 or an earlier one gave their UUIDs bounds in the
- * footer, by which Iceberg's Java reader skips rows that match. Only those releases listed UUID columns in a manifest's
- * statistics. One thread uses it.
+ * Finds the files that must be written again for outside readers. One thread uses it.
+ *
+ * <ul>
+ *   <li>Release 0.2.0 and earlier ones gave UUIDs bounds in the footer, by which Iceberg's Java reader skips rows that
+ *       match. Only those releases listed UUID columns in a manifest's statistics.
+ *   <li>Releases before 0.4.0 left dots in a file's column names, which pyiceberg takes for a path.
+ * </ul>
  */
 public final class OutdatedFiles {
     /** So few are rewritten at once that a table's whole history does not crowd out its fresh files. */
@@ -29,6 +34,7 @@ public final class OutdatedFiles {
     /** The manifests that are known to list none. */
     private final Set<String> clean = new HashSet<>();
 
+    private boolean seeksDots;
     private boolean searching;
 
     /** Whether the last round found nothing only because it stopped early. */
@@ -37,7 +43,15 @@ public final class OutdatedFiles {
     }
 
     public static boolean isOutdated(TableDefinition table, FileEntry entry) {
-        return uuidsOf(table).anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null);
+        return uuidsOf(table).anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null)
+                || (!Keys.escapesDots(entry.file()) && hasHadDots(table));
+    }
+
+    /** A file has the names of its own time. */
+    private static boolean hasHadDots(TableDefinition table) {
+        return table.schemas().stream()
+                .flatMap(schema -> schema.columns().stream())
+                .anyMatch(column -> column.name().contains("."));
     }
 
     private static Stream<Column> uuidsOf(TableDefinition table) {
@@ -48,8 +62,13 @@ public final class OutdatedFiles {
     List<FileEntry> next(KnownVersion version) {
         TableDefinition table = version.root().table();
         searching = false;
-        if (uuidsOf(table).findAny().isEmpty()) {
+        boolean hasHadDots = hasHadDots(table);
+        if (uuidsOf(table).findAny().isEmpty() && !hasHadDots) {
             return List.of();
+        }
+        if (hasHadDots != seeksDots) {
+            seeksDots = hasHadDots;
+            clean.clear();
         }
         List<ManifestRef> manifests = version.root().manifests();
         clean.retainAll(manifests.stream().map(ManifestRef::key).collect(Collectors.toSet()));

@@ -1,0 +1,42 @@
+package io.tidewater.lake.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.testing.FaultyStore;
+import io.tidewater.lake.testing.LoneTable;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutdatedFilesTest {
+    @ParameterizedTest
+    @CsvSource({"temp.max, temp.max, true", "temp.max, temp_max, true", "temp_max, temp_max, false"})
+    void anEarlierReleasesFileIsOutdatedIfItMayHaveADotInAName(String first, String renamed, boolean isOutdated) {
+        try (LoneTable table = new LoneTable(with(with(Tables.readings(1), first), renamed), new FaultyStore())) {
+            table.append(Tables.file(table.root().version(), 0, 1, 0, 0));
+            String key = Keys.table(Tables.ID)
+                    + "data/07/%012x-0000000000000007-0-n_1.parquet"
+                            .formatted(table.root().version());
+            DataFile old = table.append(Keys.describe(key, 8, 1, List.of())).file();
+
+            try (PinnedVersion version = table.pin()) {
+                assertThat(new OutdatedFiles().next(version.known()))
+                        .extracting(FileEntry::key)
+                        .isEqualTo(isOutdated ? List.of(old.key()) : List.of());
+            }
+        }
+    }
+
+    private static TableDefinition with(TableDefinition table, String name) {
+        return Tables.withColumns(
+                table, List.of(Tables.KEY, Tables.TIME, new Column(5, name, ColumnType.INTEGER, true)));
+    }
+}
