@@ -142,6 +142,12 @@ def test_rows_that_are_too_many_for_a_batch_are_split_in_order(client, table):
     assert client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist() == list(range(400))
 
 
+def test_dicts_keep_columns_that_share_a_name(client):
+    result = client.query("SELECT 1 AS n, 2 AS n, 3 AS n_1, NULL::INTEGER AS n")
+
+    assert result.to_dicts() == [{"n": 1, "n_2": 2, "n_1": 3, "n_3": None}]
+
+
 def test_a_read_leaves_a_frozen_node(cluster, client):
     client.query("SELECT 1")
     cluster.kill("n1", signal.SIGSTOP)

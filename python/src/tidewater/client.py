@@ -1,5 +1,6 @@
 """Queries, waits and watermarks."""
 
+import itertools
 import json
 import re
 import uuid
@@ -51,7 +52,15 @@ class Result:
         return frame
 
     def to_dicts(self) -> list[dict[str, Any]]:
-        rows: list[dict[str, Any]] = self.arrow.to_pylist()
+        """A name that an earlier column has gets a number, as in `meter_id_1`."""
+        names = self.arrow.column_names
+        taken, seen = set(names), set()
+        for index, name in enumerate(names):
+            if name in seen:
+                names[index] = next(other for n in itertools.count(1) if (other := f"{name}_{n}") not in taken)
+                taken.add(names[index])
+            seen.add(name)
+        rows: list[dict[str, Any]] = self.arrow.rename_columns(names).to_pylist()
         return rows
 
 
