@@ -15,7 +15,7 @@ public record Script(List<String> statements, String rest) {
     private static final Pattern PIECE = Pattern.compile(
             String.join(
                     "|",
-                    "(?<blank>\\s+|--[^\\n]*)",
+                    "(?<blank>\\s+|--[^\\r\\n]*)",
                     "(?<comment>/\\*)",
                     "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?",
                     "'[^']*'?",

@@ -16,6 +16,7 @@ class ScriptTest {
                 "SELECT date'\\'",
                 "SELECT $$;$$, $x$ $$; $x$, $1",
                 "SELECT 1 -- isn't; the end\n",
+                "SELECT 1 -- isn't; the end\r",
                 "SELECT /* ; /* ; */ ; */ 1"
             })
     void quotedSemicolonsEndNothing(String statement) {
