@@ -10,4 +10,6 @@
 
 **Cost.** Files with durations, which were loaded as bare counts, need `--skip` or another type.
 
+**What cannot be fixed.** A table that is sorted in Arrow after `from_pandas` has lost its index before it is saved, and `load` numbers its rows afresh, as pandas does. With pandas 3.0 and pyarrow 25, the values 3, 1, 2 sorted so give the same file, byte for byte, as a frame of 1, 2, 3 with that index.
+
 **Tests.** `FaithfulLoadTest.anIndexThatPandasKeepsInTheMetadataIsAColumn` and `aFrameWhoseValuesTheFileDoesNotShowIsRefused`; `test_an_index_that_arrow_has_only_in_its_metadata_is_not_dropped`.

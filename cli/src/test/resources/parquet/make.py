@@ -19,3 +19,5 @@ parquet.write_table(
     data_page_size=1,
     write_batch_size=1,
 )
+readings.attrs = {"fill_value": float("nan"), "least": float("-inf")}
+readings.to_parquet("attributes.parquet")

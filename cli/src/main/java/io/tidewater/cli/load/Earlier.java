@@ -79,6 +79,11 @@ record Earlier(long rows, boolean isSame, Trail trail) {
         return new Earlier(rows, isSame, trails.getOrDefault(own, Trail.EMPTY));
     }
 
+    /** Whether all that earlier runs wrote can be compared. If not, even the number of their rows is unknown. */
+    static boolean isComparable(Producer producer) {
+        return producer.nextSequence() - Trail.parse(producer.bookmark()).batches() <= REMEMBERED_BATCHES;
+    }
+
     static WrittenBatch recall(Table table, Producer producer, long sequence) {
         return Deadline.awaitWithoutLimit(table.recall(producer.id(), sequence));
     }

@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.cli.api.Http;
 import java.io.ByteArrayInputStream;
@@ -29,7 +30,12 @@ final class FrameMetadata {
 
     /** From the value of the key {@code pandas}. */
     static Optional<RangeIndex> rangeIndex(byte[] pandas) throws IOException {
-        for (JsonNode index : Http.JSON.readTree(pandas).path("index_columns")) {
+        // Python writes NaN and Infinity as they are.
+        JsonNode metadata = Http.JSON
+                .reader()
+                .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .readTree(new ByteArrayInputStream(pandas));
+        for (JsonNode index : metadata.path("index_columns")) {
             if (index.path("kind").asText().equals("range") && index.hasNonNull("name")) {
                 return Optional.of(new RangeIndex(
                         index.path("name").asText(),

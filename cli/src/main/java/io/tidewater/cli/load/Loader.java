@@ -99,13 +99,13 @@ public final class Loader {
         Table table = existing.isPresent() ? existing.get() : createTable(findings);
         try (Records records = Records.open(file, options, schema);
                 Producer producer = producerOf(file, records, table)) {
+            boolean isComparable = Earlier.isComparable(producer);
             long skipped = send(file, records, findings, table, producer);
             loaded.add(flush(file, table, producer));
-            out.printf(
-                    "%s: loaded %,d rows%s%n",
-                    file,
-                    findings.rowCount() - skipped,
-                    skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
+            String earlier = isComparable
+                    ? "; an earlier run had loaded %,d".formatted(skipped)
+                    : "; an earlier release had loaded the rest, as its options read it";
+            out.printf("%s: loaded %,d rows%s%n", file, findings.rowCount() - skipped, skipped == 0 ? "" : earlier);
             records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));
         } catch (UncheckedIOException e) {
             throw e.getCause();

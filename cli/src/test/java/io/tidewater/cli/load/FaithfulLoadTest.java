@@ -170,6 +170,11 @@ class FaithfulLoadTest {
         assertThat(load(file, "wh INT", null)).isEqualTo("1¶2¶3");
     }
 
+    @Test
+    void aFramesAttributesMayHaveNumbersThatJsonLacks() throws IOException {
+        assertThat(load(sample("attributes"), null, null)).isEqualTo("1,105¶2,103¶3,101");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "range-index-of-more-rows, not their index meter_id",

@@ -156,7 +156,7 @@ class WholeFilesTest {
 
         assertThat(cluster.command("load", "untrailed", file, "--empty-rows", "keep")
                         .out())
-                .contains("an earlier run had loaded 16,387");
+                .contains("loaded 0 rows; an earlier release had loaded the rest, as its options read it");
         assertThat(rowsOf("SELECT count(*) FROM untrailed")).isEqualTo("[[16386]]");
     }
 
