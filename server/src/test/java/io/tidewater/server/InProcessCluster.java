@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 /** A store and whole nodes in this process, on real sockets and folders. The first three are the voters. */
 final class InProcessCluster implements AutoCloseable {
     static final int NODES = 3;
+    static final String SLOW_CONTROLLER = "cannot reach the controller";
+    static final long CONTROLLER_PATIENCE_MILLIS = 30_000;
     private static final int PORTS_PER_NODE = 4;
 
     /** An HTTP answer. */
@@ -54,7 +56,7 @@ final class InProcessCluster implements AutoCloseable {
 
         private boolean missedTheController() {
             return status == 503
-                    && text.contains("cannot reach the controller")
+                    && text.contains(SLOW_CONTROLLER)
                     && json().at("/error/outcome").asText("not_written").equals("not_written");
         }
     }
@@ -197,7 +199,7 @@ final class InProcessCluster implements AutoCloseable {
      * refusal has no effect, so the request is sent again. Every other answer is the test's to judge.
      */
     Answer send(HttpRequest.Builder request) {
-        Deadline patience = Deadline.afterMillis(30_000);
+        Deadline patience = Deadline.afterMillis(CONTROLLER_PATIENCE_MILLIS);
         Answer answer = sendOnce(request);
         while (answer.missedTheController() && !patience.hasPassed()) {
             answer = sendOnce(request);

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -58,9 +59,20 @@ abstract class PostgresFixture {
         return run(connection, sql);
     }
 
+    /** Outside a block it repeats the refusal that {@link InProcessCluster#send} does. */
     static List<String> run(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            return statement.execute(sql) ? rows(statement.getResultSet()) : List.of();
+        Deadline patience = Deadline.afterMillis(InProcessCluster.CONTROLLER_PATIENCE_MILLIS);
+        while (true) {
+            try (Statement statement = connection.createStatement()) {
+                return statement.execute(sql) ? rows(statement.getResultSet()) : List.of();
+            } catch (PSQLException e) {
+                if (!e.getMessage().contains(InProcessCluster.SLOW_CONTROLLER)
+                        || !e.getMessage().contains("wrote nothing")
+                        || !connection.getAutoCommit()
+                        || patience.hasPassed()) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
@@ -92,7 +94,7 @@ class SinceTest {
         String table = "followed_" + level.label();
         client.query("CREATE TABLE %s (id BIGINT) WITH (partitions = 4)".formatted(table));
         Query next = Query.of("SELECT id FROM " + table).follow(level);
-        QueryResult idle = client.query(next.timeout(Duration.ofSeconds(4)));
+        QueryResult idle = waitOut(next.timeout(Duration.ofSeconds(4)));
         assertThat(idle.toList()).isEmpty();
 
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> LongStream.range(0, 20)
@@ -109,6 +111,20 @@ class SinceTest {
         assertThat(seen)
                 .containsExactlyInAnyOrderElementsOf(
                         LongStream.range(0, 20).boxed().toList());
+    }
+
+    /** The timeout is short so that an idle follower ends soon. On a starved machine it can end before any position is proved. */
+    private static QueryResult waitOut(Query idle) {
+        Deadline patience = Deadline.afterMillis(60_000);
+        while (true) {
+            try {
+                return client.query(idle);
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient() || patience.hasPassed()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static String rows(Query query) {
