@@ -35,7 +35,6 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.task.Threads;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,7 +46,8 @@ public final class LakePart implements AutoCloseable {
     public record Metadata(String location, String json) {}
 
     private final Threads threads = Threads.virtual("lake");
-    private final Path directory;
+    private final NodeContext node;
+    private final Cluster cluster;
     private final ObjectStore store;
     private final NodeCatalog versions;
     private final Lender lender;
@@ -70,7 +70,8 @@ public final class LakePart implements AutoCloseable {
         LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
         this.compacting = settings.compactionEnabled();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
-        this.directory = node.directory();
+        this.node = node;
+        this.cluster = cluster;
         this.store = store;
         this.versions = new NodeCatalog(
                 new TableStore(store),
@@ -135,9 +136,10 @@ public final class LakePart implements AutoCloseable {
      * catalog.snapshot_retention}.
      */
     public Metadata lend(long tableId, Deadline deadline) {
-        // Read first, so that no commit in between makes the version look old.
-        long leastRecords =
-                new SeenRecords(directory, tableId, versions.incarnation().number()).count();
+        // Asked first, so that no commit in between makes the version look old.
+        long leastRecords = new Witnesses(tableId, versions.incarnation().number(), node, cluster)
+                .hear(deadline)
+                .records();
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             if (SeenRecords.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
                 throw Damage.ofOldCopy(store.address());

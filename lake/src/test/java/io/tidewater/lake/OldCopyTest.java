@@ -126,6 +126,22 @@ class OldCopyTest {
         assertRefusedUntilPutRight();
     }
 
+    /** The committer is held in doubt, so it finds nothing. */
+    @Test
+    void aNodeThatHasNotSeenTheLostRowsLendsNoVersionWithoutThem() throws IOException {
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.store.put(POINTER, old, deadline());
+        Files.delete(cluster.directoryOf(1).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        cluster.launch(0);
+        cluster.launch(1);
+        cluster.node(0).cluster().doubtsStore = () -> true;
+        cluster.publish();
+
+        assertThatThrownBy(() -> cluster.node(1).lake().lend(Tables.ID, deadline()))
+                .hasMessageContaining("old copy");
+    }
+
     /** A known issue: the row should wait for the right store, but no running node knows that this one has gone back. */
     @Test
     void expectedFailureOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
