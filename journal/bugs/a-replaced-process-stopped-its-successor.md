@@ -8,6 +8,6 @@
 
 **Fix.** While the run that the state names still pings, a log ignores every other run of that node. Hearing only the registered run would have been simpler, but a follower whose state is old must still take a restarted leader.
 
-**Cost.** Such a follower hears a new run up to 600 ms after the old one's last ping. The old process is still not told to end.
+**Cost.** Such a follower hears a new run up to 600 ms after the old one's last ping. The controller also [tells the old run to end](a-replaced-process-took-its-id-back.md), once that reaches it.
 
 **Test.** `DisplacedRunTest` fails without the fix.

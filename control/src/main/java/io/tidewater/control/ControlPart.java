@@ -186,7 +186,7 @@ public final class ControlPart implements AutoCloseable {
         return link;
     }
 
-    /** Completes when a restore has replaced this run's incarnation, or the cluster has left its store. The run cannot go on. */
+    /** Completes when a restore has replaced this run's incarnation, another run has taken its ID, or the cluster has left its store. The run cannot go on. */
     public CompletableFuture<Void> whenReplaced() {
         return link.whenReplaced();
     }

@@ -79,7 +79,8 @@ public final class NodeRuns implements AutoCloseable {
 
     private synchronized void startAfresh() {
         if (current != null) {
-            LOG.warn("The cluster has gone on in another incarnation or store, so this node starts afresh");
+            LOG.warn(
+                    "The cluster has gone on in another incarnation or store, or with another process under this ID, so this node starts afresh");
             current.abandon();
             current = null;
             begin();

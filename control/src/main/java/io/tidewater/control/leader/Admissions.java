@@ -84,12 +84,20 @@ final class Admissions {
             return "node %s to start afresh, since it has run in incarnation %d while the cluster is at %d"
                     .formatted(nodeId, identity.livedIn(), incarnation);
         }
+        if (isDisplaced(registration, ledger)) {
+            return "node %s to start afresh, since another process has had its ID".formatted(nodeId);
+        }
         long logIncarnation = registration.logIncarnation();
         if (logIncarnation != 0 && logIncarnation != incarnation && !ledger.logsDiscarded()) {
             return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d"
                     .formatted(nodeId, logIncarnation, incarnation);
         }
         return null;
+    }
+
+    /** Such a run takes its logs for current, while another may have acknowledged rows in its name. A new run does not. */
+    static boolean isDisplaced(ControlProtocol.Registration registration, Ledger ledger) {
+        return ledger.displaced().runIds().contains(registration.member().runId());
     }
 
     /** What keeps a new incarnation from starting from this record, if anything. An operator can overrule the objection. */
@@ -171,7 +179,7 @@ final class Admissions {
                     if (known == null || known.runId() != member.runId() || known.state() == Member.State.GONE) {
                         if (known != null && !hasEnded(known, member)) {
                             draft.setLedger(draft.ledger()
-                                    .withDisplaced(draft.ledger().displaced().with(known.runId(), member.runId())));
+                                    .withDisplaced(draft.ledger().displaced().with(known.runId())));
                         }
                         boolean draining = draft.ledger().draining().contains(member.id());
                         draft.members()

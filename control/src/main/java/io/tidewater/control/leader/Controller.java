@@ -147,8 +147,8 @@ public final class Controller {
             planWanted = true;
             obstacle = Objects.requireNonNullElse(waitingFor, "the controller to record this node's registration");
         }
-        return Answer.waiting(obstacle)
-                .withVerdict(isReplaced(registration.identity()) ? Answer.Verdict.REPLACED : Answer.Verdict.NONE);
+        boolean isOver = isReplaced(registration.identity()) || Admissions.isDisplaced(registration, state.ledger());
+        return Answer.waiting(obstacle).withVerdict(isOver ? Answer.Verdict.REPLACED : Answer.Verdict.NONE);
     }
 
     private boolean isReplaced(Identity node) {

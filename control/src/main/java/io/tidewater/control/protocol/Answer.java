@@ -21,7 +21,7 @@ public record Answer(
         NONE,
         /** The edit is of a revision that has passed, so no attempt at it that is still on its way can be taken. */
         OVERTAKEN,
-        /** The node's run has lived in an incarnation that a later one has replaced. Only a new run can register. */
+        /** The node's run has lived in an incarnation that a later one has replaced, or has lost its ID. Only a new run can register. */
         REPLACED
     }
 

@@ -43,7 +43,7 @@ public record Ledger(
     public record Pending(long requestId, Command.Edit edit) {}
 
     /**
-     * The latest runs that lost their node's ID to a run at another place. They may be alive, and no member any more.
+     * The latest runs that lost their node's ID to a run at another place. They may be alive, and are never members again.
      *
      * @param mayServe whether one of them may still hold a lease
      */
@@ -52,10 +52,9 @@ public record Ledger(
 
         private static final int MAX_RUNS = 128;
 
-        /** The run that comes may be one that was displaced before. */
-        public Displaced with(long goingRunId, long comingRunId) {
+        public Displaced with(long goingRunId) {
             return new Displaced(
-                    Stream.concat(Stream.of(goingRunId), runIds.stream().filter(id -> id != comingRunId))
+                    Stream.concat(Stream.of(goingRunId), runIds.stream())
                             .limit(MAX_RUNS)
                             .toList(),
                     true);

@@ -146,8 +146,13 @@ final class Simulation {
     }
 
     void register(Member member) {
+        register(member, _ -> {});
+    }
+
+    void register(Member member, Consumer<Answer> answered) {
         messages += 2;
-        toLeader(leader -> leader.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN)));
+        toLeader(leader ->
+                answered.accept(leader.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN))));
     }
 
     void kill(String id) {

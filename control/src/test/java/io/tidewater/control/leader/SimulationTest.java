@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,28 @@ class SimulationTest {
 
         assertThat(cluster.state().members().get("n1").state()).isEqualTo(Member.State.UP);
         assertThat(cluster.isServing()).isTrue();
+    }
+
+    /** Its log would count in a recovery, although its successor has acknowledged rows that it lacks. */
+    @Test
+    void aDisplacedRunDoesNotGetItsIdBackWhenItsSuccessorIsDown() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+        Member old = cluster.nodes.get("n3").member;
+        Member successor = new Member("n3", old.runId() + 1, "elsewhere", "", "", old.roles(), Member.State.UP, false);
+        cluster.kill("n3");
+        cluster.run(10_000);
+        cluster.register(successor);
+        cluster.run(20_000);
+        assertThat(cluster.state().members().get("n3").state()).isEqualTo(Member.State.DOWN);
+
+        List<Answer> answers = new ArrayList<>();
+        cluster.register(old, answers::add);
+        cluster.run(1_000);
+
+        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(successor.runId());
+        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.REPLACED);
     }
 
     @Test
