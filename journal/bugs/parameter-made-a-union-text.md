@@ -6,11 +6,8 @@
 
 **Cause.** DuckDB infers no type for a parameter there, and unites a string with any type as text. PostgreSQL gives it the other side's type.
 
-**Fix.** Describing a statement finds the other sides' types (`UnitedTypes`). The port then treats the parameter as if the client had declared that type.
+**Fix.** Describing a statement finds the other sides' types. The port then treats the parameter as if the client had declared that type.
 
-**What is left.** A string literal stays DuckDB's, since `UNION ALL SELECT 'Total'` beside numbers works in the documented dialect and would become an error.
-Sides that name a column of an outer query cannot be described alone, so there the parameter is still text.
-
-**Cost.** Such a statement is described when it is parsed. A value that is not of the column's type is now refused, as in PostgreSQL.
+That left out string literals, and sides that name a column of an outer query, until [one mechanism](untyped-values-were-typed-form-by-form.md) replaced it.
 
 **Tests.** `PostgresCastsTest.aParameterInASetOperationHasTheOtherSidesType` and `aStringInASetOperationStaysTextWhenItIsDescribed`.

@@ -8,6 +8,6 @@
 
 **Fix.** The planner, which already knew the type that the literal meets, now tells it, and the literal is cast.
 
-**What is left.** A literal without such a word, such as one with a numeric offset, is still compared as text there.
+That left a literal without such a word as text, until [one mechanism](untyped-values-were-typed-form-by-form.md) replaced it.
 
-**Tests.** `PostgresCastsTest.aLiteralsWordMeansWhatItDoesInPostgres`, and `expectedFailureOfValuesThatOnlyDuckDbGivesAType` for what is left.
+**Test.** `PostgresCastsTest.aLiteralsWordMeansWhatItDoesInPostgres`.

@@ -235,7 +235,7 @@ class PostgresCastsTest extends PostgresFixture {
             ts::TIME = ?::TIME                  | 2027-07-05 02:00:00 PM
             ts::TIME = ?                        | 02:00:00 PM
             (ts, 1) = (?, 1)                    | 2027-07-05 2:00 pm
-            ts = ? AND tz = $1::TIMESTAMPTZ - INTERVAL 3 HOUR | 2027-07-05 02:00 PM BST
+            tz = ?::TIMESTAMPTZ - INTERVAL 3 HOUR AND ts > $1 | 2027-07-05 02:00 PM BST
             tz = ?                              | 2027-07-05 02:00:00 PST
             tz = ?                              | 2027-07-05 07:00:00 UTC+3
             year(?::TIMESTAMP) = -43            | 0044-03-15 12:00:00 BC
@@ -308,40 +308,34 @@ class PostgresCastsTest extends PostgresFixture {
                 .isEqualTo("42601");
     }
 
-    /** A known issue: once it is text, it is cast as DuckDB casts any text. PostgreSQL gives 14:00. */
+    /** A known issue: a column's text is cast as DuckDB casts it. PostgreSQL gives 14:00, and the bytes 01 and 05. */
     @Test
-    void expectedFailureOfPmInTextThatIsCastAgain() throws SQLException {
-        assertThat(run("SELECT '02:00:00 PM'::TEXT::TIME")).containsExactly("02:00:00");
+    void expectedFailureOfAColumnsTextThatIsCast() throws SQLException {
+        run("CREATE TABLE raw (clock TEXT, bytes TEXT)");
+        run("INSERT INTO raw VALUES ('02:00:00 PM', '\\x0105')");
+        assertThat(run("SELECT clock::time, hex(bytes::bytea) FROM raw")).containsExactly("02:00:00|013035");
     }
 
-    /** A known issue: these are DuckDB's answers. PostgreSQL gives 1.23456, 10 and true. */
+    /** A known issue: this is DuckDB's answer. PostgreSQL gives 1.23456. */
     @Test
-    void expectedFailureOfValuesThatOnlyDuckDbGivesAType() throws SQLException {
+    void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
         assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
-        assertThat(run("SELECT max(n) FROM (SELECT 10 AS n UNION SELECT '9')")).containsExactly("9");
-        assertThat(run("SELECT (TIMESTAMPTZ '2027-07-05 10:00', 1) = ('2027-07-05 12:00:00+02', 1)"))
-                .containsExactly("f");
     }
 
-    /** A known issue: each use has its own type. In PostgreSQL the first use types both, and this is true. */
     @Test
-    void expectedFailureOfAParameterThatAnEarlierUseMadeAnInstant() throws SQLException {
-        createMoments();
-        assertThat(withText("SELECT ?::timestamptz IS NULL OR ts > $1 FROM moments", "2027-07-05 15:00:00+02"))
-                .containsExactly("f");
+    void aCastToNumericIsRoundedOnlyOnce() throws SQLException {
+        assertThat(
+                        run(
+                                "SELECT round(q.x::numeric, 2), round(CAST(x AS numeric), 4), trunc(max(x + 0.765)::numeric),"
+                                        + " round((y)::numeric, 2) FROM (SELECT 1.2349::float8 AS x, 2.675::float8 AS y) q GROUP BY x, y"))
+                .containsExactly("1.23|1.2349|1|2.68");
     }
 
-    /** A known issue: the number is compared as text. In PostgreSQL both are true. */
     @Test
-    void expectedFailureOfAnUntypedWholeNumberInARow() throws SQLException {
-        assertThat(withText("SELECT n = ?, (n, s) = ($1, 'a') FROM (SELECT 9 AS n, 'a' AS s)", "09"))
-                .containsExactly("t|f");
-    }
-
-    /** A known issue: once it is text, it is cast as DuckDB casts any text. PostgreSQL gives the bytes 01 and 05. */
-    @Test
-    void expectedFailureOfBytesInTextThatIsCastAgain() throws SQLException {
-        assertThat(withText("SELECT hex((?::text)::bytea)", "\\x0105")).containsExactly("013035");
+    void aConstantThatIsCastByWayOfTextKeepsItsMeaning() throws SQLException {
+        assertThat(run("SELECT '02:00:00 PM'::TEXT::TIME")).containsExactly("14:00:00");
+        assertThat(withText("SELECT hex((?::text)::bytea), $1::text", "\\x0105"))
+                .containsExactly("0105|\\x0105");
     }
 
     private void createMoments() throws SQLException {

@@ -140,7 +140,7 @@ final class Conversation {
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.error("A prepared statement cannot hold several statements");
         }
-        Prepared prepared = new Prepared(statements.getFirst(), oids).withUnitedTypes(runner::parameterOids);
+        Prepared prepared = new Prepared(statements.getFirst(), oids);
         session.statements().put(name, prepared, memory.another(), message.sizeBytes());
         out.send('1');
     }

@@ -23,7 +23,7 @@ public final class ParameterQueries {
     /**
      * A query of one value, with a question mark for each parameter.
      *
-     * @param withValues has the number or the time for a text that spells one
+     * @param withValues has the number, the time or the UUID for a text that spells one
      */
     public record Drawn(String sql, List<Object> parameters, Way way, String withLiterals, String withValues) {}
 
@@ -96,7 +96,8 @@ public final class ParameterQueries {
                             Value.text("2026-03-01T18:00:00+06:00", "'%s'"))),
             new Family(List.of("ok"), List.of(Value.of(true, "true"), Value.of(null, "NULL"))),
             new Family(
-                    List.of("u"), List.of(Value.of(UUID.fromString(ID), "UUID '" + ID + "'"), Value.text(ID, "'%s'"))),
+                    List.of("u"),
+                    List.of(Value.of(UUID.fromString(ID), "UUID '" + ID + "'"), Value.text(ID, "UUID '%s'"))),
             new Family(List.of("b"), List.of(Value.of(new byte[] {2}, "from_hex('02')"))));
 
     /** Each gives the value of {@code @} unchanged. */

@@ -6,7 +6,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -47,9 +47,10 @@ public interface SqlService {
     Description describe(String sql, Access access);
 
     /**
-     * The indexes of the texts that the statement would take as BLOBs or as times, if they stood there as literals. Each begins with
-     * {@code \x}, or is a time with a word. Its parameters are the values and then the texts. There are none if it does not parse.
-     * Each index maps to the type that its time must be cast to, as in a row, or to "" if its spelling suffices.
+     * The types that the statement's {@linkplain Untyped#MARK marked} strings meet, in the order in which PostgreSQL comes to them.
+     * Empty if the statement does not bind, or its plan is too large.
+     *
+     * @param values those of its parameters. Any that are missing are NULL
      */
-    Map<Integer, String> findMisread(String sql, List<@Nullable Object> values, List<String> texts, Access access);
+    Optional<List<MetType>> findTypes(String sql, List<@Nullable Object> values, List<Untyped> untyped, Access access);
 }

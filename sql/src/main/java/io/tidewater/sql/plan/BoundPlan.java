@@ -44,8 +44,8 @@ final class BoundPlan {
     /** By DuckDB's number for them, the columns of CTEs and of other operators. */
     private final Map<Long, List<Flow>> tables = new HashMap<>();
 
-    private final Set<Integer> besideLocalTimes = new HashSet<>();
-    private final Map<Integer, Boolean> firstComparedWithLocalTime = new HashMap<>();
+    private final Map<Integer, List<Destination>> castsOfNull = new HashMap<>();
+    private final Set<Integer> passedOnAsNull = new HashSet<>();
     private final Set<Integer> blanks;
 
     /**
@@ -85,14 +85,14 @@ final class BoundPlan {
         return comparedWith.getOrDefault(blank, Set.of());
     }
 
-    /** Whether DuckDB has made an instant of a DATE or a TIMESTAMP that is an operand beside the constant. */
-    boolean isBesideLocalTime(int use) {
-        return besideLocalTimes.contains(use);
+    /** Of a constant that is NULL, what gives it a type. */
+    List<Destination> castsOfNull(int use) {
+        return castsOfNull.getOrDefault(use, List.of());
     }
 
-    /** Whether the first value that the constant is compared with is such an instant. */
-    boolean isFirstComparedWithLocalTime(int use) {
-        return firstComparedWithLocalTime.getOrDefault(use, false);
+    /** Whether the constant is a NULL that is still without a type when it becomes a column. */
+    boolean isPassedOnAsNull(int use) {
+        return passedOnAsNull.contains(use);
     }
 
     /** The operator's columns. */
@@ -199,7 +199,6 @@ final class BoundPlan {
             JsonNode first = condition.path("left");
             if (condition.has("right")) {
                 List<Flow> sides = List.of(expression(first, left), expression(condition.path("right"), right));
-                noteLocalTimes(List.of(first, condition.path("right")), sides);
                 compare(typeOf(first), sides);
             } else {
                 visit(first, both);
@@ -225,7 +224,14 @@ final class BoundPlan {
     }
 
     private List<Flow> expressions(JsonNode array, List<Flow> input) {
-        return all(array).map(node -> expression(node, input)).toList();
+        List<Flow> columns = new ArrayList<>();
+        for (JsonNode node : array) {
+            columns.add(expression(node, input));
+            if (nameOfType(elementOf(typeOf(node))).equals("NULL")) {
+                passedOnAsNull.addAll(columns.getLast().flat().origins());
+            }
+        }
+        return columns;
     }
 
     private Flow expression(JsonNode node, List<Flow> input) {
@@ -233,7 +239,12 @@ final class BoundPlan {
             case "VALUE_CONSTANT" -> {
                 Set<Integer> uses = text.usesAt(node.path("query_location").asLong());
                 uses.forEach(use -> destinations.putIfAbsent(use, new HashSet<>()));
-                yield Flow.anyOf(uses.stream().map(Flow::ofUse).toList());
+                Flow flow = Flow.anyOf(uses.stream().map(Flow::ofUse).toList());
+                // DuckDB makes an interval that is compared as it binds.
+                if (nameOfType(typeOf(node)).equals("INTERVAL")) {
+                    reach(flow, new Destination(How.CONVERTED, "INTERVAL", false));
+                }
+                yield flow;
             }
             case "BOUND_REF" -> column(input, node.path("index").asInt());
             case "BOUND_COLUMN_REF" ->
@@ -267,10 +278,8 @@ final class BoundPlan {
                 .filter(entry -> !List.of("child", "children", "function_data").contains(entry.getKey()))
                 .forEach(entry -> visit(entry.getValue(), input));
         String type = node.path("type").asText();
-        noteLocalTimes(operands, flows);
         String name = node.has("qname") ? nameOf(node) : type;
         if (type.startsWith("COMPARE_") && !operands.isEmpty()) {
-            noteFirstComparisons(operands, flows);
             compare(typeOf(operands.getFirst()), flows);
             return Flow.NONE;
         }
@@ -307,44 +316,6 @@ final class BoundPlan {
         }
         read(operands, flows);
         return hasText(typeOf(node)) ? any.flat().computed() : Flow.NONE;
-    }
-
-    private void noteFirstComparisons(List<JsonNode> operands, List<Flow> flows) {
-        for (int index = 0; index < operands.size() && operands.size() > 1; index++) {
-            JsonNode other = operands.get(index == 0 ? 1 : 0);
-            boolean isLocal = other.path("type").asText().equals("OPERATOR_CAST")
-                    && !isAsked(other)
-                    && makesInstant(typeOf(other.path("children").path(0)), typeOf(other));
-            flows.get(index).flat().origins().forEach(use -> firstComparedWithLocalTime.putIfAbsent(use, isLocal));
-        }
-    }
-
-    private static boolean makesInstant(JsonNode from, JsonNode to) {
-        return List.of("DATE", "TIMESTAMP").contains(nameOfType(from))
-                && nameOfType(to).equals("TIMESTAMPTZ");
-    }
-
-    private void noteLocalTimes(List<JsonNode> operands, List<Flow> flows) {
-        for (JsonNode operand : operands) {
-            if (operand.path("type").asText().equals("OPERATOR_CAST") && !isAsked(operand)) {
-                noteLocalTimes(typeOf(operand.path("children").path(0)), typeOf(operand), Flow.anyOf(flows));
-            }
-        }
-    }
-
-    private void noteLocalTimes(JsonNode nestedFrom, JsonNode nestedTo, Flow beside) {
-        JsonNode from = elementOf(nestedFrom);
-        JsonNode to = elementOf(nestedTo);
-        if (makesInstant(from, to)) {
-            besideLocalTimes.addAll(beside.flat().origins());
-        }
-        int width = fieldsOf(to).size();
-        for (int index = 0; index < width; index++) {
-            noteLocalTimes(
-                    fieldsOf(from).path(index).path("second"),
-                    fieldsOf(to).path(index).path("second"),
-                    beside.field(index, width));
-        }
     }
 
     private boolean isAsked(JsonNode cast) {
@@ -428,6 +399,13 @@ final class BoundPlan {
             return Flow.ofFields(fields);
         }
         Flow flat = flow.flat();
+        if (nameOfType(from).equals("NULL") && !nameOfType(to).equals("NULL")) {
+            String type = depthOf(nestedFrom) == depthOf(nestedTo) ? nameOfType(to) : "LIST";
+            flat.origins()
+                    .forEach(use -> castsOfNull
+                            .computeIfAbsent(use, _ -> new ArrayList<>())
+                            .add(new Destination(isAsked ? How.CAST : How.CONVERTED, type, false)));
+        }
         if (!hasText(from)) {
             return hasText(to) && !isAsked && !nameOfType(from).equals("NULL")
                     ? Flow.ofTextMadeFrom(nameOfType(from))
@@ -461,6 +439,11 @@ final class BoundPlan {
         return element.isMissingNode() ? type : elementOf(element);
     }
 
+    private static int depthOf(JsonNode type) {
+        JsonNode element = type.at("/type_info/child_type");
+        return element.isMissingNode() ? 0 : 1 + depthOf(element);
+    }
+
     private static JsonNode fieldsOf(JsonNode type) {
         return type.at("/type_info/child_types");
     }
@@ -488,6 +471,7 @@ final class BoundPlan {
         String id = type.path("id").asText();
         return switch (id) {
             case "VARCHAR" -> "TEXT";
+            case "FLOAT" -> "REAL";
             case "TIMESTAMP WITH TIME ZONE" -> "TIMESTAMPTZ";
             case "DECIMAL" ->
                 "DECIMAL(%d,%d)"

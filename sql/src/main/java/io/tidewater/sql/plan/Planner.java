@@ -6,7 +6,8 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
-import io.tidewater.spi.sql.BytesText;
+import io.tidewater.spi.sql.MetType;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.plan.TextParameters.Kind;
 import io.tidewater.sql.plan.TextParameters.Reading;
 import io.tidewater.sql.tree.Expr;
@@ -15,7 +16,6 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,25 +125,17 @@ public final class Planner {
         return found.isEmpty() ? statement : statement.with(uses.apply(found));
     }
 
-    /** The indexes of the texts, which follow the values as parameters, that become or meet BLOBs or times, each with the type that it needs, or "". */
-    public Map<Integer, String> findMisread(
+    /** See {@link MetTypes}. */
+    public Optional<List<MetType>> findTypes(
             ParsedSelect statement,
             Map<String, Source> sources,
             List<@Nullable Object> values,
-            List<String> texts,
+            List<Untyped> untyped,
             List<String> targets,
             Deadline deadline) {
-        List<@Nullable Object> given = new ArrayList<>(values);
-        texts.forEach(
-                text -> given.add(text.startsWith("\\x") ? new BytesText(text) : new TextParameters.BareText(text)));
-        TextUses uses = new TextUses(
-                statement.query(),
-                given,
-                new Arguments(given, given.size(), Instant.EPOCH),
-                kindsIn(statement, sources));
-        return uses.changedParameters(uses.settle(new Binding(sources, deadline), targets)).entrySet().stream()
-                .filter(entry -> entry.getKey() >= values.size())
-                .collect(Collectors.toMap(entry -> entry.getKey() - values.size(), Map.Entry::getValue));
+        Binding binding = new Binding(sources, deadline);
+        return Binder.unlessInvalid(() -> new MetTypes(statement.query(), values, untyped).find(binding, targets))
+                .flatMap(found -> found);
     }
 
     private static Function<@Nullable Object, @Nullable Kind> kindsIn(
@@ -155,8 +147,7 @@ public final class Planner {
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
-        Engine.Description found =
-                binder.describe(UnitedTypes.apply(declare(statement.query(), new HashMap<>(sources), binder), binder));
+        Engine.Description found = binder.describe(declare(statement.query(), new HashMap<>(sources), binder));
         List<ResultColumn> parameters = found.parameters();
         return new Engine.Description(
                 parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())), found.columns());
@@ -234,7 +225,7 @@ public final class Planner {
         return node;
     }
 
-    /** Serves one statement's {@link TextUses}. */
+    /** Serves one statement's {@link TextUses} or {@link MetTypes}. */
     private final class Binding implements TextUses.Binding {
         private final Map<String, Source> sources;
         private final Deadline deadline;

@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.spi.sql.BytesText;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Destination.How;
@@ -32,15 +31,9 @@ public final class TextParameters {
         MIDNIGHT_WITH_OFFSET,
         /** A time with a word such as PM. */
         WORDED,
-        /** The same in a literal, which only its spelling can be changed for. */
-        BARE_WORDED,
         /** A time whose zone DuckDB reads rightly, and which counts only beside an instant. */
-        ZONED,
-        BYTES
+        ZONED
     }
-
-    /** A literal that means another time than DuckDB would make of it. */
-    record BareText(String given) {}
 
     /** What stands in the place of a use. */
     enum Reading {
@@ -115,8 +108,6 @@ public final class TextParameters {
     /** Null for a value that DuckDB cannot misread. */
     static @Nullable Kind kindOf(@Nullable Object value, boolean hasDates) {
         return switch (value) {
-            case BytesText _ -> Kind.BYTES;
-            case BareText _ -> Kind.BARE_WORDED;
             case WordedText(String given, String meant) -> given.equals(meant) ? Kind.ZONED : Kind.WORDED;
             case TimeText time ->
                 PAST_MIDNIGHT.matcher(time.given()).matches() ? Kind.TIME_WITH_OFFSET : Kind.MIDNIGHT_WITH_OFFSET;
@@ -135,11 +126,7 @@ public final class TextParameters {
 
     /** Empty if the text is needed both as it is and as a value. */
     static Optional<Reading> read(Object value, Kind kind, Set<Destination> destinations) {
-        if (kind == Kind.BYTES) {
-            return Optional.of(
-                    destinations.stream().anyMatch(to -> to.type().equals("BLOB")) ? Reading.TYPED : Reading.AS_GIVEN);
-        }
-        if (kind == Kind.WORDED || kind == Kind.BARE_WORDED || kind == Kind.ZONED) {
+        if (kind == Kind.WORDED || kind == Kind.ZONED) {
             return readWorded(kind, destinations);
         }
         Reading wanted = Reading.AS_GIVEN;
@@ -162,16 +149,16 @@ public final class TextParameters {
 
     private static Optional<Reading> readWorded(Kind kind, Set<Destination> destinations) {
         Reading wanted = destinations.stream()
-                .map(to -> readingOfWorded(kind, to))
+                .map(TextParameters::readingOfWorded)
                 .filter(reading -> kind != Kind.ZONED || reading != Reading.UNWORDED)
                 .reduce(Reading.AS_GIVEN, (one, other) -> one.compareTo(other) > 0 ? one : other);
         boolean isText = destinations.stream().anyMatch(to -> to.type().equals("TEXT"));
         return isText && wanted != Reading.AS_GIVEN ? Optional.empty() : Optional.of(wanted);
     }
 
-    private static Reading readingOfWorded(Kind kind, Destination to) {
+    private static Reading readingOfWorded(Destination to) {
         if (to.type().equals("DATE")) {
-            return kind != Kind.BARE_WORDED && to.how() != How.CAST ? Reading.AS_TIMESTAMP : Reading.UNWORDED;
+            return to.how() != How.CAST ? Reading.AS_TIMESTAMP : Reading.UNWORDED;
         }
         if (!to.hasClock() || !(to.how() == How.MET || to.isOrdered())) {
             return to.hasClock() ? Reading.UNWORDED : Reading.AS_GIVEN;
@@ -184,11 +171,10 @@ public final class TextParameters {
 
     /** What is computed from a text can have all that the text had, and any number of places. */
     static boolean mayLoseWhenComputed(Kind kind, Set<Destination> destinations) {
-        if (kind == Kind.WORDED || kind == Kind.BARE_WORDED) {
+        if (kind == Kind.WORDED) {
             return destinations.stream().anyMatch(Destination::hasClock);
         }
-        return kind != Kind.BYTES
-                && kind != Kind.ZONED
+        return kind != Kind.ZONED
                 && destinations.stream()
                         .anyMatch(to -> readingFor(kind, to) != Reading.AS_GIVEN
                                 && (to.how() == How.MET
@@ -204,7 +190,7 @@ public final class TextParameters {
 
     /** DuckDB does not read such a word as it is meant. */
     static boolean hasOwnWord(Object value) {
-        if (value instanceof WordedText || value instanceof BareText) {
+        if (value instanceof WordedText) {
             return true;
         }
         return value instanceof TimeText(String given, String inUtc)
@@ -216,8 +202,7 @@ public final class TextParameters {
     static String widestType(Kind kind) {
         return switch (kind) {
             case FRACTION -> "DECIMAL(38,18)";
-            case TIME, DAY, WORDED, BARE_WORDED -> "TIMESTAMP";
-            case BYTES -> "BLOB";
+            case TIME, DAY, WORDED -> "TIMESTAMP";
             case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED -> "TIMESTAMPTZ";
         };
     }
@@ -225,8 +210,8 @@ public final class TextParameters {
     static String partAtRisk(Kind kind) {
         return switch (kind) {
             case FRACTION -> "fraction";
-            case TIME, DAY, WORDED, BARE_WORDED -> "time of day";
-            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED, BYTES -> "offset";
+            case TIME, DAY, WORDED -> "time of day";
+            case TIME_WITH_OFFSET, MIDNIGHT_WITH_OFFSET, ZONED -> "offset";
         };
     }
 
@@ -287,19 +272,12 @@ public final class TextParameters {
         return WITH_ZONE.matcher(time.meant()).find() ? "TIMESTAMPTZ" : "TIMESTAMP";
     }
 
-    /** The caller that asks about a literal spells it anew itself. */
     static Expr unworded(Object time) {
-        return Expr.Literal.of(time instanceof WordedText worded ? worded.meant() : ((BareText) time).given());
+        return Expr.Literal.of(((WordedText) time).meant());
     }
 
     /** The text as a value of the type that keeps all of it. */
     static Expr typed(Object value, Kind kind) {
-        if (value instanceof BytesText(String given)) {
-            return Expr.Call.of("from_hex", Expr.Literal.of(given.substring(2)));
-        }
-        if (value instanceof BareText(String given)) {
-            return Expr.Cast.of(Expr.Literal.of(given), widestType(kind));
-        }
         if (value instanceof WordedText worded) {
             return Expr.Cast.of(unworded(value), typeOf(worded));
         }

@@ -137,12 +137,11 @@ final class TextUses {
                 binding.requireBinds(fill(numbered, this::literal));
                 return ambiguous(open.getFirst());
             });
-            readings.replaceAll((use, reading) -> ignoresZone(use, reading, plan) ? Reading.AS_TIMESTAMP : reading);
             uses().filter(use -> variants.standInFor(use) != use && readings.containsKey(variants.standInFor(use)))
                     .forEach(use -> readings.put(use, readings.get(variants.standInFor(use))));
             for (int blank : blanks) {
                 plan.comparedWith(variants.standInFor(blank)).stream()
-                        .filter(use -> Reading.isValue(readings.get(use)) && kindOf(use) != Kind.BYTES)
+                        .filter(use -> Reading.isValue(readings.get(use)))
                         .findAny()
                         .ifPresent(use -> readings.put(
                                 blank, kindOf(use) == Kind.FRACTION ? Reading.LEAST_NUMBER : Reading.LEAST_TIME));
@@ -150,30 +149,6 @@ final class TextUses {
         }
         readings.values().removeIf(Reading.AS_GIVEN::equals);
         return Map.copyOf(readings);
-    }
-
-    /** DuckDB gives the three operands of BETWEEN one type, where PostgreSQL types each of its comparisons alone. */
-    private boolean ignoresZone(int use, Reading reading, BoundPlan plan) {
-        if (!(valueOf(use) instanceof WordedText)) {
-            return false;
-        }
-        return Exprs.isOperation(parents.getOrDefault(use, BLANK), Operator.BETWEEN)
-                ? plan.isFirstComparedWithLocalTime(use)
-                : reading == Reading.TYPED && plan.isBesideLocalTime(use);
-    }
-
-    /** By index, the parameters that have a use which is not read as it was given, each with the time's type that it needs, or "". */
-    Map<Integer, String> changedParameters(Map<Integer, Reading> readings) {
-        Map<Integer, String> types = new HashMap<>();
-        readings.forEach((use, reading) -> types.put(
-                useOf(written.get(use)),
-                switch (reading) {
-                    case AS_TIME -> "TIME";
-                    case AS_TIMESTAMP -> "TIMESTAMP";
-                    case AS_TIMESTAMPTZ -> "TIMESTAMPTZ";
-                    default -> "";
-                }));
-        return types;
     }
 
     /** The statement with a constant for each use that has a reading. */
@@ -227,7 +202,7 @@ final class TextUses {
                 if (variants.standInFor(use) == use) {
                     Object place = parent == null
                             ? use
-                            : List.of(identityOf(use), restored.computeIfAbsent(parent, TextUses.this::withIdentities));
+                            : List.of(written.get(use), restored.computeIfAbsent(parent, TextUses.this::restore));
                     byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(use);
                 }
             }
@@ -376,14 +351,6 @@ final class TextUses {
 
     private TidewaterException ambiguous(int use) {
         Kind kind = Objects.requireNonNull(kindOf(use));
-        if (kind == Kind.BYTES) {
-            return SqlErrors.invalid(
-                    "A string that begins with \\x could be bytes or text here; cast it to bytea or to text");
-        }
-        if (kind == Kind.BARE_WORDED) {
-            return SqlErrors.invalid(
-                    "A string with a word such as PM or BST could be a time or text here; cast it to a time's type or to text");
-        }
         return SqlErrors.invalid(
                 "$%1$d could be a %2$s or text here, and as text it would lose its %3$s; write $%1$d::%4$s or $%1$d::TEXT",
                 ((Expr.Parameter) written.get(use)).number(),
@@ -466,15 +433,6 @@ final class TextUses {
         return numbered.rewriteExpressions(node -> node instanceof Expr.Star star && star.pattern() != null
                 ? star.rewrite(part -> useOf(part) < 0 ? part : literal(useOf(part)))
                 : node);
-    }
-
-    /** What was written as a literal is the same wherever its text is. */
-    private Expr identityOf(int use) {
-        return kindOf(use) == Kind.BYTES || kindOf(use) == Kind.BARE_WORDED ? literal(use) : written.get(use);
-    }
-
-    private Expr withIdentities(Expr expr) {
-        return expr.rewrite(node -> useOf(node) < 0 ? node : identityOf(useOf(node)));
     }
 
     private Expr restore(Expr expr) {

@@ -257,7 +257,9 @@ final class Variants {
                 kept.add(element);
             }
             for (int index = 0; first != null && index < uses.size(); index++) {
-                standIns.put(uses.get(index), first.get(index));
+                if (!uses.get(index).equals(first.get(index))) {
+                    standIns.put(uses.get(index), first.get(index));
+                }
             }
         }
         return kept;

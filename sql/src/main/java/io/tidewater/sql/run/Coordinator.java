@@ -17,10 +17,12 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -30,7 +32,6 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -235,15 +236,19 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public Map<Integer, String> findMisread(
-            String sql, List<@Nullable Object> values, List<String> texts, Access access) {
+    public Optional<List<MetType>> findTypes(
+            String sql, List<@Nullable Object> values, List<Untyped> untyped, Access access) {
         Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
         try {
             return sourceOf(sql, access, deadline)
-                    .map(source -> selects.findMisread(source, values, texts, access, deadline))
-                    .orElse(Map.of());
+                    .flatMap(source -> selects.findTypes(source, values, untyped, access, deadline));
         } catch (RuntimeException | StackOverflowError e) {
-            throw toError(e, sql);
+            TidewaterException failure = toError(e, sql);
+            // A plan is larger than its statement, which may still run.
+            if (failure.code() != ErrorCode.TOO_LARGE) {
+                throw failure;
+            }
+            return Optional.empty();
         }
     }
 

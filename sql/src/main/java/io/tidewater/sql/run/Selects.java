@@ -13,6 +13,8 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.MetType;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
@@ -291,15 +293,15 @@ final class Selects {
     }
 
     /** Under the tables' current schemas. */
-    Map<Integer, String> findMisread(
-            Typed source, List<@Nullable Object> values, List<String> texts, Access access, Deadline deadline) {
+    Optional<List<MetType>> findTypes(
+            Typed source, List<@Nullable Object> values, List<Untyped> untyped, Access access, Deadline deadline) {
         ParsedSelect statement = expandViews(source.statement(), access, deadline);
         Map<String, Source> sources = sources(
                 statement,
                 lookUp(statement, access, deadline),
                 table -> table.schema().version(),
                 deadline);
-        return planner.findMisread(statement, sources, values, texts, source.types(), deadline);
+        return planner.findTypes(statement, sources, values, untyped, source.types(), deadline);
     }
 
     /** The caller's own rights count for all that a view reads. */

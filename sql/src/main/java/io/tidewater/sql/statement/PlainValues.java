@@ -4,7 +4,6 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.sql.BytesText;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Constants;
@@ -99,9 +98,6 @@ public final class PlainValues {
 
     private static boolean add(ColumnBuilder column, @Nullable Object value) {
         ColumnType type = column.column().type();
-        if (value instanceof BytesText(String given)) {
-            return type.equals(ColumnType.TEXT) && add(column, given);
-        }
         if (value instanceof WordedText(String given, String meant)) {
             return add(column, type.equals(ColumnType.TEXT) ? given : meant);
         }

@@ -18,14 +18,16 @@ import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -36,7 +38,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a session's reads and writes to the node's services, at the right cut and level. */
-final class Backend {
+final class Backend implements UntypedValues.Finder {
     private static final int MAX_PENDING_WRITES = 8_192;
 
     /** Work that has the statement's deadline is given a moment longer, since its own error says more. */
@@ -79,23 +81,42 @@ final class Backend {
         }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
         String text = isRead ? dialect.query(flat) : dialect.change(flat);
-        SqlService.Description found = flat.rollUp(explaining(
-                sql, () -> services.workers().await(() -> services.sql().describe(text, access))));
+        SqlService.Description found = flat.rollUp(explaining(sql, () -> {
+            UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
+            String typed = untyped.convert(this).sql();
+            return untyped.withParameterTypes(
+                    services.workers().await(() -> services.sql().describe(typed, access)), this);
+        }));
         known.description = dialect.wasTimeless() ? found : null;
         known.version = version;
         return found;
     }
 
-    Map<Integer, String> findMisread(String sql, List<@Nullable Object> values, List<String> texts) {
+    @Override
+    public Optional<List<MetType>> findTypes(
+            String sql, List<@Nullable Object> values, List<Untyped> untyped, String signature) {
         Access access = session.access();
-        return Errors.whileReading(
-                () -> services.workers().await(() -> services.sql().findMisread(sql, values, texts, access)));
+        Translations.Known known = translations.ofMarked(sql, signature);
+        long version = version();
+        if (known.types == null || known.version != version) {
+            known.types = services.workers()
+                    .await(() -> services.sql().findTypes(sql, values, untyped, access))
+                    .orElse(null);
+            known.version = version;
+        }
+        return Optional.ofNullable(known.types);
+    }
+
+    @Override
+    public void requireValid(String sql) {
+        Access access = session.access();
+        services.workers().await(() -> services.sql().describe(sql, access));
     }
 
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled query = translate(sql.text(), declaredOids, parameters);
+        Unrolled query = typed(sql, translate(sql.text(), declaredOids, parameters), parameters);
         QueryResult result = Errors.whileReading(() -> atCut(
                 sql,
                 query.sql(),
@@ -112,8 +133,9 @@ final class Backend {
         }
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled flat = Unrolled.of(change.sql().text(), declaredOids, parameters);
-        String text = dialect.change(flat);
+        Unrolled written = Unrolled.of(change.sql().text(), declaredOids, parameters);
+        Unrolled flat = typed(change.sql(), written.withSql(dialect.change(written)), parameters);
+        String text = flat.sql();
         if (writes && session.block() != null) {
             return insertInBlock(change, text, flat.values(), deadline, cancel);
         }
@@ -177,7 +199,11 @@ final class Backend {
         Unrolled flat = Unrolled.of(sql, declaredOids, parameters);
         String text = dialect.query(flat);
         known.text = dialect.wasTimeless() ? text : null;
-        return new Unrolled(text, flat.declaredOids(), flat.values(), flat.compared());
+        return flat.withSql(text);
+    }
+
+    private Unrolled typed(Statement.Sql sql, Unrolled statement, List<@Nullable Object> parameters) {
+        return explaining(sql, () -> new UntypedValues(statement, parameters, false).convert(this));
     }
 
     private String insertInBlock(

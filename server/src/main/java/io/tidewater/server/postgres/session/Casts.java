@@ -25,6 +25,7 @@ final class Casts {
     static final int BARE_SCALE = 3;
 
     private static final int MAX_DIGITS = 38;
+    private static final int MAX_OPERAND_LEXEMES = 2_000;
     private static final List<String> BEFORE_OPERAND = List.of(
             "select",
             "distinct",
@@ -135,8 +136,51 @@ final class Casts {
                 "%s (%s)".formatted(any ? "IN" : "NOT IN", elements.isEmpty() ? "SELECT NULL WHERE false" : elements));
     }
 
+    /**
+     * What stands for a bare {@code numeric} whose cast is all that {@code round} or {@code trunc} is given, as PostgreSQL needs for a
+     * DOUBLE. Three places would round it twice. As text, a DOUBLE has only the digits that it shows.
+     */
+    static @Nullable Span rounded(List<Lexeme> lexemes, int at) {
+        boolean isCall = is(lexemes, at - 1, "as") && is(lexemes, at + 1, ")");
+        int last = isCall ? at + 1 : at;
+        boolean endsArgument = is(lexemes, last + 1, ")") || is(lexemes, last + 1, ",");
+        if (!(is(lexemes, at, "numeric") || is(lexemes, at, "decimal")) || !endsArgument) {
+            return null;
+        }
+        int first =
+                isCall ? opening(lexemes, last) - 1 : is(lexemes, at - 1, "::") ? operandBefore(lexemes, at - 1) : 0;
+        boolean isRounded = is(lexemes, first - 1, "(")
+                && (is(lexemes, first - 2, "round") || is(lexemes, first - 2, "trunc"))
+                && (!isCall || is(lexemes, first, "cast"));
+        return isRounded ? new Span(at, last, (isCall ? "TEXT)" : "TEXT") + "::DECIMAL(38,18)") : null;
+    }
+
+    /** The first lexeme of the name, the call or the parenthesis that ends before this one. */
+    private static int operandBefore(List<Lexeme> lexemes, int end) {
+        int first = is(lexemes, end - 1, ")") ? opening(lexemes, end - 1) : end - 1;
+        if (is(lexemes, first, "(") && first > 0 && lexemes.get(first - 1).isName()) {
+            first--;
+        }
+        while (is(lexemes, first - 1, ".")) {
+            first -= 2;
+        }
+        return first;
+    }
+
+    /** Negative if the parenthesis opens too far back. */
+    private static int opening(List<Lexeme> lexemes, int close) {
+        int depth = 0;
+        for (int at = close; at >= Math.max(0, close - MAX_OPERAND_LEXEMES); at--) {
+            depth += is(lexemes, at, ")") ? 1 : is(lexemes, at, "(") ? -1 : 0;
+            if (depth == 0) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
     /** False for the parenthesis of a function or a list. */
-    private static boolean startsOperand(List<Lexeme> lexemes, int open) {
+    static boolean startsOperand(List<Lexeme> lexemes, int open) {
         return open > 0
                 && (lexemes.get(open - 1).kind() == Lexeme.Kind.SYMBOL
                         || BEFORE_OPERAND.stream().anyMatch(lexemes.get(open - 1)::is));
@@ -158,22 +202,15 @@ final class Casts {
 
     /** The string at this index without its word, if a time's type stands before it, as in {@code TIME '02:00 PM'}. */
     static Optional<String> typedTime(List<Lexeme> lexemes, int at) {
-        int name = is(lexemes, at - 1, ")") && is(lexemes, at - 3, "(") ? at - 4 : at - 1;
-        return TIME_TYPES.stream().anyMatch(type -> is(lexemes, name, type))
-                ? unworded(lexemes.get(at).value())
+        return followsTimeType(lexemes, at)
+                ? Optional.ofNullable(TimeWords.asInPostgres(lexemes.get(at).value()))
+                        .map(Lexer::quote)
                 : Optional.empty();
     }
 
-    private static Optional<String> unworded(String time) {
-        return Optional.ofNullable(TimeWords.asInPostgres(time)).map(Lexer::quote);
-    }
-
-    static boolean isHex(Lexeme lexeme) {
-        return lexeme.kind() == Lexeme.Kind.STRING && Parameters.isHex(lexeme.value());
-    }
-
-    static String bytes(String hex) {
-        return "from_hex('%s')".formatted(hex.substring(2));
+    static boolean followsTimeType(List<Lexeme> lexemes, int at) {
+        int name = is(lexemes, at - 1, ")") && is(lexemes, at - 3, "(") ? at - 4 : at - 1;
+        return TIME_TYPES.stream().anyMatch(type -> is(lexemes, name, type));
     }
 
     /** 0 for text that is no number. */
@@ -209,7 +246,7 @@ final class Casts {
 
     private static Optional<String> value(String text, Cast cast) {
         if (cast.type().equals("bytea") && Parameters.isHex(text)) {
-            return Optional.of(bytes(text));
+            return Optional.of("from_hex('%s')".formatted(text.substring(2)));
         }
         if (cast.type().equals("float")) {
             return Optional.of(Lexer.quote(text) + "::DOUBLE");

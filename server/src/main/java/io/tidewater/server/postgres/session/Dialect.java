@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|numeric|decimal|\\[]|'\\{");
+    private static final Pattern MAY_CHANGE = Pattern.compile(
+            "(?i)::|\\$|\\\\|float|numeric|decimal|\\[]|'\\{" + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final int MAX_PRECISION = 38;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
@@ -40,11 +41,11 @@ final class Dialect implements CatalogRewriter.Context {
         String sql = statement.sql();
         consulted = false;
         String respelled = mayChange(sql) ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
-        return withBareStrings(CatalogRewriter.rewrite(respelled, this), statement);
+        return CatalogRewriter.rewrite(respelled, this);
     }
 
     private static boolean mayChange(String sql) {
-        return MAY_CHANGE.matcher(sql).find() || BareStrings.mayBeIn(sql);
+        return MAY_CHANGE.matcher(sql).find();
     }
 
     /** Whether the last {@link #query} depended on its text and declared types alone. */
@@ -59,7 +60,7 @@ final class Dialect implements CatalogRewriter.Context {
             return sql;
         }
         List<Lexeme> lexemes = Lexer.all(sql);
-        return withBareStrings(respell(statement, lexemes, storedAsTheyAre(lexemes, statement)), statement);
+        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
     }
 
     @Override
@@ -123,7 +124,9 @@ final class Dialect implements CatalogRewriter.Context {
                     : respell(lexeme, cast, statement);
             Casts.Span span = cast != null && whole.isPresent()
                     ? new Casts.Span(cast.first(), cast.last(), whole.get())
-                    : Casts.membership(lexemes, index);
+                    : lexeme.kind() == Lexeme.Kind.WORD
+                            ? Casts.rounded(lexemes, index)
+                            : Casts.membership(lexemes, index);
             if (span != null) {
                 result.append(sql, copied, lexemes.get(span.first()).start())
                         .append(' ')
@@ -176,15 +179,6 @@ final class Dialect implements CatalogRewriter.Context {
         return scale <= Casts.BARE_SCALE || scale > MAX_PRECISION
                 ? Optional.empty()
                 : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(operand.value(), MAX_PRECISION, scale));
-    }
-
-    private String withBareStrings(String sql, Unrolled statement) {
-        if (!BareStrings.mayBeIn(sql)) {
-            return sql;
-        }
-        BareStrings strings = new BareStrings(sql);
-        consulted |= !strings.isEmpty();
-        return strings.isEmpty() ? sql : strings.respell(statement.values(), session.backend());
     }
 
     /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */

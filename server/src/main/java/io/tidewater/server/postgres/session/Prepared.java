@@ -1,17 +1,11 @@
 package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.server.postgres.statement.Lexeme;
-import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, with the types that the client has given for it or been told. */
@@ -40,33 +34,6 @@ public final class Prepared {
                         Unrolled.withArrayCasts(change.sql().text(), declaredOids));
             default -> declaredOids;
         };
-    }
-
-    /** The statement with the inferred type of each open parameter in a set operation, as if the client had given it. */
-    public Prepared withUnitedTypes(Function<Prepared, List<Integer>> inference) {
-        String sql = switch (statement) {
-            case Statement.Read read -> read.sql().text();
-            case Statement.Change change -> change.sql().text();
-            case Statement.Declare declare -> declare.query().text();
-            case Statement.CopyOut copy -> copy.query().text();
-            default -> "";
-        };
-        List<Lexeme> lexemes = UnitedParameters.mayBeIn(sql) ? Lexer.all(sql) : List.of();
-        Set<Integer> open = UnitedParameters.placesIn(lexemes).stream()
-                .mapToObj(at -> lexemes.get(at).parameterNumber() - 1)
-                .filter(index -> index >= 0 && declaredOid(index) == Parameters.UNSPECIFIED)
-                .collect(Collectors.toSet());
-        if (open.isEmpty()) {
-            return this;
-        }
-        List<Integer> inferred = inference.apply(this);
-        return new Prepared(
-                statement,
-                IntStream.range(0, inferred.size())
-                        .mapToObj(index -> open.contains(index) && inferred.get(index) != PostgresType.TEXT.oid()
-                                ? inferred.get(index)
-                                : (Integer) declaredOid(index))
-                        .toList());
     }
 
     /** A decimal parameter brings its own scale, which a column may inherit. */

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlService;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,11 @@ final class Translations {
 
         SqlService.@Nullable Description description;
 
-        /** Of the cluster's state, before the description was made. */
+        /** Of a statement with marks for its untyped values. */
+        @Nullable
+        List<MetType> types;
+
+        /** Of the cluster's state, before the description or the types were found. */
         long version;
     }
 
@@ -29,10 +34,17 @@ final class Translations {
 
     /** A query without parameters is seldom sent twice, so nothing is kept of it. */
     Known of(String sql, List<Integer> declaredOids) {
-        if (sql.indexOf('$') < 0) {
+        return sql.indexOf('$') < 0 ? new Known() : of(new Key(sql, declaredOids));
+    }
+
+    Known ofMarked(String sql, String signature) {
+        return of(new Key(signature + '\0' + sql, List.of()));
+    }
+
+    private Known of(Key key) {
+        if (sizeOf(key) > MAX_CHARS) {
             return new Known();
         }
-        Key key = new Key(sql, declaredOids);
         Known known = queries.get(key);
         if (known == null) {
             known = new Known();

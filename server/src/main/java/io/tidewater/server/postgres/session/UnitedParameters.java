@@ -5,18 +5,12 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Finds the parameters that are a whole item of a SELECT in a statement with a set operation, where DuckDB would make their column text. */
 final class UnitedParameters {
-    private static final Pattern OPERATOR = Pattern.compile("(?i)union|except|intersect");
     private static final List<String> BEFORE_ITEM = List.of("select", "distinct", "all", ",");
 
     private UnitedParameters() {}
-
-    static boolean mayBeIn(String sql) {
-        return sql.contains("$") && OPERATOR.matcher(sql).find();
-    }
 
     /** Their places among the lexemes. */
     static BitSet placesIn(List<Lexeme> lexemes) {

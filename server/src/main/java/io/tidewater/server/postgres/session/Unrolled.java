@@ -110,6 +110,10 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
         return new Unrolled(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
     }
 
+    Unrolled withSql(String other) {
+        return new Unrolled(other, declaredOids, values, compared);
+    }
+
     private static void requireRoom(int characters) {
         if (characters > MAX_CHARS) {
             throw Problem.of(

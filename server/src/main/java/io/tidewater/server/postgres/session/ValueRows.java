@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.server.postgres.statement.Lexeme;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -54,10 +55,10 @@ final class ValueRows {
         return width;
     }
 
-    /** The statement with a single row of parameters. */
-    String withOneOpenRow(String sql) {
-        return IntStream.rangeClosed(1, width)
-                .mapToObj(number -> "$" + number)
+    /** The statement with a single row of these values. */
+    String withOneRow(String sql, IntFunction<String> byColumn) {
+        return IntStream.range(0, width)
+                .mapToObj(byColumn)
                 .collect(Collectors.joining(", ", sql.substring(0, headEnd) + " (", ")"));
     }
 }

@@ -5,7 +5,6 @@ import io.tidewater.server.format.TextValues;
 import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
-import io.tidewater.spi.sql.BytesText;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import java.math.BigDecimal;
@@ -33,13 +32,11 @@ public final class Parameters {
     private static final Pattern WITH_OFFSET = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
-    private static final Pattern HEX_BYTES = Pattern.compile("\\\\x(\\p{XDigit}{2})*+");
-
     private Parameters() {}
 
     /** Whether it is PostgreSQL's usual spelling of bytes. */
     public static boolean isHex(String text) {
-        return HEX_BYTES.matcher(text).matches();
+        return Spelling.of(text) == Spelling.BYTES;
     }
 
     /** {@code inferredOid} plans the statement, so it is asked only when the bytes cannot be read without it. */
@@ -53,12 +50,8 @@ public final class Parameters {
                             "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
         }
         String text = Message.decode(bytes);
-        boolean ambiguous = declaredOid == UNSPECIFIED
-                && (text.startsWith("\\x")
-                        || text.startsWith("{")
-                        || hasZone(text)
-                        || TimeWords.asInPostgres(text) != null);
-        int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
+        boolean mayBeOther = text.startsWith("{") || (text.startsWith("\\x") && !isHex(text));
+        int oid = declaredOid == UNSPECIFIED && mayBeOther ? inferredOid.getAsInt() : declaredOid;
         if (declaredOid == PostgresType.TIMESTAMPTZ.oid()
                 && TextValues.asParameter(parse(PostgresType.TIMESTAMPTZ, text))
                         instanceof TimeText(String _, String inUtc)
@@ -66,13 +59,8 @@ public final class Parameters {
             // As in binary, so that an INSERT can store it without a cast.
             return Instant.parse(inUtc);
         }
-        if (ambiguous && oid == PostgresType.TEXT.oid() && isHex(text)) {
-            return new BytesText(text);
-        }
-        if (ambiguous
-                && ((oid == PostgresType.TEXT.oid() && hasZone(text))
-                        || (oid == PostgresType.TIMESTAMPTZ.oid() && isOutsideUtc(text)))) {
-            // The planner decides for each use whether the zone counts. No type is inferred in a row or in arithmetic.
+        if (declaredOid == UNSPECIFIED && hasZone(text)) {
+            // Where it meets no type, as in arithmetic, the planner keeps its zone.
             return new WordedText(text, parse(PostgresType.TIMESTAMPTZ, text).toString());
         }
         return PostgresType.withArrayOid(oid)
@@ -107,7 +95,7 @@ public final class Parameters {
         String type = parameter.sqlType();
         return type.endsWith("[]")
                 ? PostgresType.withSqlName(type.substring(0, type.length() - 2)).arrayOid()
-                : PostgresType.of(parameter).oid();
+                : (type.startsWith("DECIMAL") ? PostgresType.NUMERIC : PostgresType.of(parameter)).oid();
     }
 
     /**
@@ -153,6 +141,7 @@ public final class Parameters {
                                 + text.substring(DATE_CHARS).strip();
             }
             case TIME -> text;
+            case INTERVAL -> Spelling.interval(text);
             default -> meant == null ? given : new WordedText(given, meant);
         };
     }
@@ -168,10 +157,6 @@ public final class Parameters {
             case "f", "false", "n", "no", "off", "0" -> false;
             default -> throw new IllegalArgumentException("expected true or false");
         };
-    }
-
-    private static boolean isOutsideUtc(String text) {
-        return TextValues.asParameter(parse(PostgresType.TIMESTAMPTZ, text)) instanceof TimeText;
     }
 
     private static boolean hasZone(String text) {
@@ -193,6 +178,14 @@ public final class Parameters {
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
             default -> Math.copySign(exact(text).doubleValue(), text.startsWith("-") ? -1 : 1);
         };
+    }
+
+    /** A whole number that is spelled as one stays one. */
+    static Object parseNumber(String text) {
+        BigDecimal number = exact(text);
+        return number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE
+                ? (Object) number.longValue()
+                : shortened(number.scale() < 0 ? number.setScale(0) : number);
     }
 
     private static Object parseDecimal(String text) {

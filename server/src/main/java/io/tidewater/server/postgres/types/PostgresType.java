@@ -67,7 +67,8 @@ public enum PostgresType {
                         BY_SQL_NAME.getOrDefault(column.carrier().toString(), TEXT));
     }
 
-    static PostgresType withSqlName(String sqlType) {
+    /** Text for a type that PostgreSQL lacks. */
+    public static PostgresType withSqlName(String sqlType) {
         return BY_SQL_NAME.getOrDefault(sqlType.replaceFirst("\\(\\d+, ?\\d+\\)$", ""), TEXT);
     }
 

@@ -1,0 +1,363 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.server.postgres.session.Places.Place;
+import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.Spelling;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.MetType;
+import io.tidewater.spi.sql.MetType.How;
+import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.sql.WordedText;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a statement's strings and untyped parameters their meanings in PostgreSQL. The SQL service finds the type that each meets, and
+ * each becomes a value of that type. One that meets none, or does not spell such a value, stays as it is.
+ */
+final class UntypedValues {
+    /** See {@link io.tidewater.spi.sql.SqlService#findTypes}. */
+    interface Finder {
+        /** @param signature with the SQL, all that the answer depends on but the tables */
+        Optional<List<MetType>> findTypes(
+                String sql, List<@Nullable Object> values, List<Untyped> untyped, String signature);
+
+        /** Throws the statement's own error, if it has one. */
+        void requireValid(String sql);
+    }
+
+    private static final List<String> DAYS = List.of("DATE", "TIMESTAMP", "TIMESTAMPTZ");
+
+    /**
+     * One string, or one use of a parameter.
+     *
+     * @param at its lexeme's index
+     * @param parameter its index, or negative for a string
+     * @param text null if the statement is only described
+     */
+    private record Use(int at, int parameter, @Nullable String text, Spelling spelling, boolean isText) {
+        boolean isMisread() {
+            return text != null && spelling.isMisread(text);
+        }
+
+        /** Left to itself, the planner would keep its offset. */
+        boolean isZonedParameter() {
+            return parameter >= 0 && text != null && spelling == Spelling.MOMENT && !spelling.isPlain(text);
+        }
+    }
+
+    private final Unrolled statement;
+    private final List<Lexeme> lexemes;
+    private final @Nullable Place[] places;
+    private final @Nullable ValueRows rows;
+    private final List<Use> uses = new ArrayList<>();
+
+    /** @param given the values as the client sent them, before their arrays were unrolled. There are none if it is only described */
+    UntypedValues(Unrolled statement, List<@Nullable Object> given, boolean isDescribed) {
+        this.statement = statement;
+        boolean mayHaveAny = statement.sql().contains("'")
+                || statement.sql().contains("$$")
+                || isDescribed
+                || given.stream().anyMatch(value -> textOf(value) != null);
+        lexemes = mayHaveAny ? Lexer.all(statement.sql()) : List.of();
+        places = Places.of(lexemes);
+        rows = !lexemes.isEmpty() && lexemes.getFirst().is("insert") ? ValueRows.of(lexemes) : null;
+        Map<String, Long> counts = lexemes.stream()
+                .filter(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
+                .collect(Collectors.groupingBy(Lexeme::value, Collectors.counting()));
+        for (int at = 0; at < lexemes.size(); at++) {
+            Lexeme lexeme = lexemes.get(at);
+            if (lexeme.kind() == Lexeme.Kind.STRING) {
+                consider(new Use(at, -1, lexeme.value(), Spelling.of(lexeme.value()), false), false);
+            } else if (lexeme.kind() == Lexeme.Kind.PARAMETER && lexeme.parameterNumber() > 0) {
+                int index = lexeme.parameterNumber() - 1;
+                int oid = index < statement.declaredOids().size()
+                        ? statement.declaredOids().get(index)
+                        : Parameters.UNSPECIFIED;
+                String text = index < given.size() ? textOf(given.get(index)) : null;
+                if (isDescribed && oid == Parameters.UNSPECIFIED && columnOf(at) < 0) {
+                    uses.add(new Use(at, index, null, Spelling.OTHER, false));
+                } else if (text != null && Parameters.castFor(oid).isEmpty()) {
+                    consider(
+                            new Use(at, index, text, Spelling.of(text), oid != Parameters.UNSPECIFIED),
+                            counts.getOrDefault(lexeme.value(), 0L) > 1);
+                }
+            }
+        }
+    }
+
+    /** The statement with values of their types. */
+    Unrolled convert(Finder finder) {
+        if (uses.isEmpty()) {
+            return statement;
+        }
+        List<@Nullable Object> values = new ArrayList<>(statement.values());
+        Map<Integer, Constant> constants = constants(find(finder));
+        // A parameter whose uses have different values becomes several.
+        Map<Integer, Map<Object, Integer>> numbers = new HashMap<>();
+        String sql = replace(at -> {
+            Lexeme lexeme = lexemes.get(at);
+            Constant constant = constants.get(at);
+            int index = lexeme.kind() == Lexeme.Kind.PARAMETER ? lexeme.parameterNumber() - 1 : -1;
+            if (index < 0 || index >= statement.values().size()) {
+                return constant == null ? null : constant.around(constant.literal());
+            }
+            Map<Object, Integer> own = numbers.computeIfAbsent(index, _ -> new HashMap<>());
+            Object key = constant == null ? Optional.empty() : constant.literal();
+            if (!own.containsKey(key)) {
+                Object value = constant == null ? statement.values().get(index) : constant.value();
+                if (own.isEmpty()) {
+                    values.set(index, value);
+                } else {
+                    values.add(value);
+                }
+                own.put(key, own.isEmpty() ? index + 1 : values.size());
+            }
+            String name = "$" + own.get(key);
+            String use = constant == null ? name : constant.around(name);
+            return use.equals(lexeme.value()) ? null : use;
+        });
+        return new Unrolled(sql, statement.declaredOids(), values, statement.compared());
+    }
+
+    /** Gives each open parameter the type of its first use that has one, unless any use is text. */
+    SqlService.Description withParameterTypes(SqlService.Description described, Finder finder) {
+        Map<Integer, String> types = new HashMap<>();
+        find(finder)
+                .forEach((use, met) -> types.merge(
+                        use.parameter(),
+                        met.how() == How.ALSO_TEXT ? "TEXT" : met.types().getFirst(),
+                        (first, next) -> next.equals("TEXT") ? next : first));
+        List<ResultColumn> parameters = new ArrayList<>(described.parameters());
+        types.forEach((index, type) -> {
+            if (index >= 0 && index < parameters.size() && PostgresType.withSqlName(type) != PostgresType.TEXT) {
+                parameters.set(index, new ResultColumn(parameters.get(index).name(), type, ColumnType.TEXT, false));
+            }
+        });
+        return new SqlService.Description(parameters, described.columns());
+    }
+
+    /** Leaves out what DuckDB reads rightly whatever its type turns out to be. */
+    private void consider(Use use, boolean isRepeated) {
+        String text = Objects.requireNonNull(use.text());
+        Spelling spelling = use.spelling();
+        Place place = places[use.at()];
+        boolean needsType;
+        if (place == Place.FIXED
+                || (use.isText() && spelling != Spelling.BYTES && spelling != Spelling.MOMENT && !use.isMisread())) {
+            needsType = false;
+        } else if (use.isMisread() || (isRepeated && spelling == Spelling.MOMENT)) {
+            // DuckDB's own name for the type asks for its own spelling of bytes.
+            Casts.Cast cast = use.parameter() < 0 && spelling == Spelling.BYTES ? Casts.of(lexemes, use.at()) : null;
+            needsType = cast == null || !List.of("blob", "binary", "varbinary").contains(cast.type());
+        } else if (place == Place.CAST || columnOf(use.at()) >= 0) {
+            needsType = !spelling.isCastRightly(text) || use.isZonedParameter();
+        } else if (place == Place.COMPARED) {
+            needsType = !spelling.isPlain(text);
+        } else {
+            needsType = spelling != Spelling.OTHER || (place == Place.FIELD && !text.isBlank());
+        }
+        if (needsType) {
+            uses.add(use);
+        }
+    }
+
+    /** In the order in which PostgreSQL comes to the uses. */
+    private Map<Use, MetType> find(Finder finder) {
+        Map<Use, MetType> found = new LinkedHashMap<>();
+        List<Use> stored = uses.stream().filter(use -> columnOf(use.at()) >= 0).toList();
+        if (rows != null && !stored.isEmpty()) {
+            // A long VALUES is too much to bind, and one row tells its columns' types.
+            Map<Integer, MetType> columns = finder
+                    .findTypes(
+                            rows.withOneRow(statement.sql(), UntypedValues::mark),
+                            List.of(),
+                            Collections.nCopies(rows.width(), new Untyped(null, "", false)),
+                            "")
+                    .orElse(List.of())
+                    .stream()
+                    .collect(Collectors.toMap(MetType::index, met -> met));
+            stored.forEach(
+                    use -> Optional.ofNullable(columns.get(columnOf(use.at()))).ifPresent(met -> found.put(use, met)));
+        }
+        List<Use> rest = uses.stream().filter(use -> columnOf(use.at()) < 0).toList();
+        if (rest.isEmpty()) {
+            return found;
+        }
+        Map<Integer, String> marks = new HashMap<>();
+        rest.forEach(use -> marks.put(use.at(), mark(marks.size())));
+        List<Untyped> untyped = rest.stream()
+                .map(use -> new Untyped(use.text(), use.spelling().ownType(), use.isText()))
+                .toList();
+        Optional<List<MetType>> met =
+                finder.findTypes(replace(marks::get), statement.values(), untyped, signature(rest, marks));
+        if (met.isEmpty()
+                && rest.stream().anyMatch(use -> use.isMisread() || use.isZonedParameter())
+                && rest.stream().allMatch(use -> use.text() != null)) {
+            finder.requireValid(statement.sql());
+            throw ambiguous();
+        }
+        met.orElse(List.of()).forEach(each -> found.put(rest.get(each.index()), each));
+        return found;
+    }
+
+    /** A text that is not just compared can choose a function's type, as a format does. */
+    private String signature(List<Use> marked, Map<Integer, String> marks) {
+        StringBuilder signature = new StringBuilder();
+        marked.forEach(use -> signature
+                .append(use.text() == null ? "?" : use.spelling().name())
+                .append(use.isText() ? '!' : ' '));
+        for (int at = 0; at < lexemes.size(); at++) {
+            int index = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER
+                    ? lexemes.get(at).parameterNumber() - 1
+                    : -1;
+            if (index >= 0 && index < statement.values().size() && !marks.containsKey(at)) {
+                Object value = statement.values().get(index);
+                signature.append(
+                        value instanceof String text && places[at] == Place.OTHER
+                                ? Lexer.quote(text)
+                                : value == null ? "null" : value.getClass().getSimpleName());
+            }
+        }
+        return signature.toString();
+    }
+
+    /** By lexeme. */
+    private Map<Integer, Constant> constants(Map<Use, MetType> found) {
+        Map<Integer, Constant> constants = new HashMap<>();
+        Map<Integer, String> firstTypes = new HashMap<>();
+        found.forEach((use, met) -> {
+            String text = use.text();
+            if (text == null) {
+                return;
+            }
+            String own = typeFor(use, text, met);
+            boolean followsFirst =
+                    use.parameter() >= 0 && !use.isText() && DAYS.contains(own) && met.how() != How.CAST_AS_TEXT;
+            String type = followsFirst ? firstTypes.computeIfAbsent(use.parameter(), _ -> own) : own;
+            constantFor(use, text, met, type, !type.equals(own))
+                    .ifPresent(constant -> constants.put(use.at(), constant));
+        });
+        return constants;
+    }
+
+    /** On every interface, a parameter that is compared with a date keeps its time of day. */
+    private static String typeFor(Use use, String text, MetType met) {
+        String type = met.types().getFirst();
+        boolean isCompared = met.how() == How.OPERAND || met.how() == How.ARGUMENT;
+        return type.equals("DATE")
+                        && isCompared
+                        && use.parameter() >= 0
+                        && use.spelling().hasTimeOfDay(text)
+                ? "TIMESTAMP"
+                : type;
+    }
+
+    private Optional<Constant> constantFor(Use use, String text, MetType met, String type, boolean isOfEarlierUse) {
+        Spelling spelling = use.spelling();
+        Place place = places[use.at()];
+        Object value = spelling.valueAs(type, text).orElse(null);
+        if (value == null) {
+            // In a row DuckDB would make text of the other side.
+            boolean needsCast = place == Place.FIELD
+                    && met.how() == How.OPERAND
+                    && PostgresType.withSqlName(type) != PostgresType.TEXT;
+            return needsCast ? Optional.of(new Constant(text, type)) : Optional.empty();
+        }
+        if (met.how() == How.ALSO_TEXT && spelling != Spelling.BYTES) {
+            if (use.isMisread()) {
+                throw ambiguous();
+            }
+            return Optional.empty();
+        }
+        // One string cannot be spelled for several types, as in '...' BETWEEN day AND tz.
+        if (use.parameter() < 0 && met.types().stream().filter(DAYS::contains).count() > 1) {
+            if (spelling.isPlain(text)) {
+                return Optional.empty();
+            }
+            throw ambiguous();
+        }
+        boolean isCast = met.how() == How.CAST || met.how() == How.CAST_AS_TEXT;
+        if (value instanceof byte[] bytes) {
+            return Optional.of(new Constant(
+                    met.how() == How.CAST_AS_TEXT
+                            ? HexFormat.of().withPrefix("\\x").formatHex(bytes)
+                            : bytes,
+                    ""));
+        }
+        if (value instanceof Number) {
+            return isCast || met.how() == How.ARGUMENT ? Optional.empty() : Optional.of(new Constant(value, ""));
+        }
+        boolean isConverted = isCast || met.how() == How.ARGUMENT || place == Place.COMPARED;
+        return Optional.of(new Constant(value, isConverted && !isOfEarlierUse ? "" : type));
+    }
+
+    /** @param type what the value is cast to, or empty */
+    private record Constant(Object value, String type) {
+        String literal() {
+            return switch (value) {
+                case byte[] bytes -> "from_hex('%s')".formatted(HexFormat.of().formatHex(bytes));
+                case BigDecimal number -> "(%s)".formatted(number.toPlainString());
+                case Double number -> "CAST('%s' AS DOUBLE)".formatted(number);
+                case Number number -> "(%s)".formatted(number);
+                default -> Lexer.quote(value.toString());
+            };
+        }
+
+        String around(String operand) {
+            return type.isEmpty() ? operand : "CAST(%s AS %s)".formatted(operand, type);
+        }
+    }
+
+    private static RuntimeException ambiguous() {
+        return SqlState.SYNTAX_ERROR.error(
+                "A string with bytes, a zone or a word such as PM could have several types here; cast it to the one that you mean");
+    }
+
+    private int columnOf(int at) {
+        return rows == null ? -1 : rows.columnOf(at);
+    }
+
+    private static String mark(int index) {
+        return Lexer.quote(Untyped.MARK + index);
+    }
+
+    private static @Nullable String textOf(@Nullable Object value) {
+        return value instanceof String || value instanceof WordedText ? value.toString() : null;
+    }
+
+    /** A lexeme stays as it is if its replacement is null. */
+    private String replace(IntFunction<@Nullable String> replacements) {
+        String sql = statement.sql();
+        StringBuilder result = new StringBuilder();
+        int copied = 0;
+        for (int at = 0; at < lexemes.size(); at++) {
+            String replacement = replacements.apply(at);
+            if (replacement != null) {
+                result.append(sql, copied, lexemes.get(at).start())
+                        .append(' ')
+                        .append(replacement)
+                        .append(' ');
+                copied = lexemes.get(at).end();
+            }
+        }
+        return result.append(sql, copied, sql.length()).toString();
+    }
+}

@@ -1,0 +1,174 @@
+package io.tidewater.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ParameterMetaData;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Strings and untyped parameters have the types that PostgreSQL gives them. */
+class PostgresUntypedValuesTest extends PostgresFixture {
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\b[XTYK]\\b");
+
+    /** With {@code -Dpostgres.url=jdbc:postgresql://...}, this checks the recorded answers against that server instead. */
+    @Test
+    void eachFormGivesPostgresAnswer() throws SQLException, IOException {
+        String url = System.getProperty("postgres.url");
+        try (Connection asked = url == null ? open(0, "") : DriverManager.getConnection(url)) {
+            createSamples(asked);
+            List<List<String>> lines = recorded();
+            List<List<String>> values = lines.stream()
+                    .filter(line -> line.getFirst().equals("value"))
+                    .toList();
+            List<String> differences = new ArrayList<>();
+            int compared = 0;
+            for (List<String> line : lines.subList(values.size(), lines.size())) {
+                List<String> answers = List.of(line.getLast().split(" ", -1));
+                assertThat(answers).hasSameSizeAs(values);
+                for (int index = 0; index < values.size(); index++) {
+                    List<String> value = values.get(index);
+                    String condition = PLACEHOLDER
+                            .matcher(line.getFirst())
+                            .replaceAll(name -> Matcher.quoteReplacement(value.get(1 + "XTYK".indexOf(name.group()))));
+                    List<String> expected = List.of(answers.get(index).split("/", -1));
+                    for (boolean isParameter : List.of(false, true)) {
+                        String wanted = isParameter ? expected.getLast() : expected.getFirst();
+                        String found =
+                                wanted.equals("-") ? wanted : answer(asked, condition, value.getLast(), isParameter);
+                        compared += wanted.equals("-") ? 0 : 1;
+                        if (!found.equals(wanted)) {
+                            differences.add("%s with the %s %s: %s, not %s"
+                                    .formatted(
+                                            condition,
+                                            isParameter ? "parameter" : "string",
+                                            value.getLast(),
+                                            found,
+                                            wanted));
+                        }
+                    }
+                }
+            }
+            assertThat(differences).isEmpty();
+            assertThat(compared).isEqualTo(680);
+        }
+    }
+
+    /** asyncpg encodes a value by the type that it is told. */
+    @Test
+    void aParameterIsDescribedByItsFirstUse() throws SQLException {
+        createSamples(connection);
+        try (PreparedStatement select = connection.prepareStatement(
+                "FROM samples WHERE (ts, n, u) > (?, ?, ?) AND day BETWEEN ? AND now() AND tz > $1 AND EXISTS (SELECT i INTERSECT SELECT ?)")) {
+            ParameterMetaData types = select.getParameterMetaData();
+            List<String> names = new ArrayList<>();
+            for (int number = 1; number <= types.getParameterCount(); number++) {
+                names.add(types.getParameterTypeName(number));
+            }
+            assertThat(names).containsExactly("timestamp", "numeric", "uuid", "date", "int4");
+        }
+    }
+
+    @Test
+    void whatPostgresWouldRefuseKeepsItsText() throws SQLException {
+        createSamples(connection);
+        assertThat(run("SELECT i FROM samples WHERE i = 7 UNION SELECT 'Total' ORDER BY 1"))
+                .containsExactly("7", "Total");
+        assertThat(run("SELECT x || 'a' FROM samples, (SELECT '007' AS x) WHERE x = i"))
+                .containsExactly("007a");
+        assertThat(answer(connection, "(s, i) = (@, @)", "09", true)).isEqualTo("9");
+        assertThat(answer(connection, "@ = '' OR ts = @", "2027-07-05 10:00:00+02", true))
+                .isEqualTo("22");
+    }
+
+    @Test
+    void aParameterThatIsComparedWithADateKeepsItsTimeOfDay() throws SQLException {
+        createSamples(connection);
+        for (String condition : List.of("day = @", "(day, 1) = (@, 1)", "day = (SELECT @)")) {
+            assertThat(answer(connection, condition, "2027-07-05 10:00:00+02", true))
+                    .isEqualTo("0");
+        }
+    }
+
+    @Test
+    void aStringThatMeetsTimesWithAZoneAndWithoutMustBeCast() throws SQLException {
+        createSamples(connection);
+        assertThat(stateOf(() -> run("FROM samples WHERE '2027-07-05 10:00:00+02' BETWEEN ts AND tz")))
+                .isEqualTo("42601");
+    }
+
+    @Test
+    void theTypesAreFoundAgainOnceATableHasChanged() throws SQLException {
+        for (String type : List.of("INTEGER", "TEXT", "INTEGER")) {
+            run("DROP TABLE IF EXISTS codes");
+            run("CREATE TABLE codes (code %s)".formatted(type));
+            run("INSERT INTO codes VALUES ('07')");
+            assertThat(run("SELECT count(*) FROM codes WHERE (code, 1) = ('07', 1)"))
+                    .containsExactly("1");
+        }
+    }
+
+    /** The sum of the IDs of the rows that meet the condition. */
+    private static String answer(Connection asked, String condition, String value, boolean isParameter) {
+        String sql = "SELECT coalesce(sum(id), 0) FROM samples r WHERE ";
+        // pgJDBC sends its first question mark as $1, so the statement can use that again.
+        try (PreparedStatement select = asked.prepareStatement(sql
+                + (isParameter
+                        ? condition.replaceFirst("@", "?").replace("@", "$1")
+                        : condition.replace("@", "'" + value + "'")))) {
+            if (isParameter) {
+                select.setObject(1, value, Types.OTHER);
+            }
+            return rows(select.executeQuery()).getFirst();
+        } catch (SQLException e) {
+            return e.toString();
+        }
+    }
+
+    private static void createSamples(Connection asked) throws SQLException {
+        run(asked, "SET TIME ZONE 'UTC'");
+        run(asked, "DROP TABLE IF EXISTS samples");
+        run(
+                asked,
+                "CREATE TABLE samples (id bigint, ts timestamp, tz timestamptz, day date, b bytea, s text, n decimal(12,2),"
+                        + " f float8, i integer, u uuid, o boolean)");
+        run(
+                asked,
+                IntStream.range(0, 48)
+                        .mapToObj(id ->
+                                ("(%1$d, '%2$s:00', '%2$s:00Z', '%2$tF', '\\x01%1$02x', '%1$02d', %1$d.25, %1$d / 2.0, %1$d,"
+                                                + " '0000000a-0000-0000-0000-0000000000%1$02x', %1$d %% 3 = 0)")
+                                        .formatted(
+                                                id,
+                                                LocalDateTime.parse("2027-07-04T12:00")
+                                                        .plusHours(id)))
+                        .collect(Collectors.joining(", ", "INSERT INTO samples VALUES ", "")));
+    }
+
+    private static List<List<String>> recorded() throws IOException {
+        try (InputStream in =
+                Objects.requireNonNull(PostgresUntypedValuesTest.class.getResourceAsStream("untyped-values.txt"))) {
+            return new String(in.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                    .map(line ->
+                            Stream.of(line.split(";", -1)).map(String::strip).toList())
+                    .toList();
+        }
+    }
+}
