@@ -1,11 +1,15 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -256,6 +260,26 @@ class PostgresBlocksTest extends PostgresFixture {
                                                 "BEGIN; INSERT INTO owned VALUES (1); INSERT INTO owned VALUES (2); COMMIT; INSERT INTO owned VALUES ('x')")))
                 .hasMessageContaining("2 earlier statement(s) of this request took effect");
         run("BEGIN; INSERT INTO owned VALUES (3); COMMIT; BEGIN; ROLLBACK");
+    }
+
+    @Test
+    void aLongBatchHasWrittenWhatItsDriverAndItsErrorCount() throws SQLException {
+        run("CREATE TABLE batched (n INTEGER NOT NULL)");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO batched VALUES (?)")) {
+            for (int row = 0; row <= 300; row++) {
+                insert.setObject(1, row < 300 ? row : null, Types.INTEGER);
+                insert.addBatch();
+            }
+            BatchUpdateException failure = catchThrowableOfType(BatchUpdateException.class, insert::executeBatch);
+            int done = IntStream.of(failure.getUpdateCounts())
+                    .filter(count -> count > 0)
+                    .sum();
+
+            assertThat(done).isPositive();
+            assertThat(failure.getMessage())
+                    .contains(300 - done + " earlier statement(s)", "add those that it reports");
+        }
+        assertThat(run("SELECT count(*) FROM batched")).containsExactly("300");
     }
 
     @Test

@@ -345,7 +345,8 @@ public final class Session implements AutoCloseable {
     }
 
     private String earlierChanges() {
-        return "%d earlier statement(s) of this request took effect and are not undone.".formatted(changesInRequest);
+        return "%d earlier statement(s) of this request took effect and are not undone. A driver may send a long batch as several requests; add those that it reports as done."
+                .formatted(changesInRequest);
     }
 
     private static String textOf(Token token) {
