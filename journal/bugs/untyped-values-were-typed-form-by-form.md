@@ -11,6 +11,7 @@ An offset counted in `ts BETWEEN '... -05' AND now()`, `interval '03:00:00 ago'`
 That replaces the last three mechanisms. What meets no type is still left to the planner, as over HTTP.
 
 **Wrong guesses.** DuckDB drops a call that has a NULL, so arguments are bound as text. It also folds an interval that is compared. `blob || '...'` made text of the blob and hid its type from the next string, which takes a second binding.
+A first version cut a time to its date on its way through a subquery, which a longer run of the differential test of parameters showed. It also made 7 of a `'007'` that a lambda reads both as a number and as text.
 
 **What is left.** 168 answers differ. In 151 a parameter keeps its time of day beside a date, as the manual promises, and in 17 DuckDB's own functions have other types. 105 are refused, 12 of them newly: a string with a zone that meets times of two types.
 

@@ -91,6 +91,8 @@ class PostgresUntypedValuesTest extends PostgresFixture {
                 .containsExactly("7", "Total");
         assertThat(run("SELECT x || 'a' FROM samples, (SELECT '007' AS x) WHERE x = i"))
                 .containsExactly("007a");
+        assertThat(run("SELECT list_transform(['007'], lambda x: if(x = i, x || 'a', ''))[1] FROM samples WHERE i = 7"))
+                .containsExactly("007a");
         assertThat(answer(connection, "(s, i) = (@, @)", "09", true)).isEqualTo("9");
         assertThat(answer(connection, "@ = '' OR ts = @", "2027-07-05 10:00:00+02", true))
                 .isEqualTo("22");

@@ -90,7 +90,7 @@ final class BoundPlan {
         return castsOfNull.getOrDefault(use, List.of());
     }
 
-    /** Whether the constant is a NULL that is still without a type when it becomes a column. */
+    /** Whether the constant is a NULL that is still without a type when it becomes a column, a part of one or a lambda's parameter. */
     boolean isPassedOnAsNull(int use) {
         return passedOnAsNull.contains(use);
     }
@@ -227,7 +227,7 @@ final class BoundPlan {
         List<Flow> columns = new ArrayList<>();
         for (JsonNode node : array) {
             columns.add(expression(node, input));
-            if (nameOfType(elementOf(typeOf(node))).equals("NULL")) {
+            if (holds(typeOf(node), "NULL")) {
                 passedOnAsNull.addAll(columns.getLast().flat().origins());
             }
         }
@@ -292,6 +292,9 @@ final class BoundPlan {
         Flow any = Flow.anyOf(flows);
         JsonNode lambda = node.at("/function_data/lambda_expr");
         if (lambda.isObject()) {
+            if (holds(typeOf(operands.getFirst()), "NULL")) {
+                passedOnAsNull.addAll(flows.getFirst().flat().origins());
+            }
             // Its parameters and the values that it captures are not told apart.
             Flow result = expression(lambda, Collections.nCopies(flows.size() + 3, any));
             return name.equals("list_transform") ? result : any.or(result);
@@ -463,8 +466,13 @@ final class BoundPlan {
     }
 
     private static boolean hasText(JsonNode nested) {
+        return holds(nested, "TEXT");
+    }
+
+    private static boolean holds(JsonNode nested, String name) {
         JsonNode type = elementOf(nested);
-        return nameOfType(type).equals("TEXT") || all(fieldsOf(type)).anyMatch(field -> hasText(field.path("second")));
+        return nameOfType(type).equals(name)
+                || all(fieldsOf(type)).anyMatch(field -> holds(field.path("second"), name));
     }
 
     private static String nameOfType(JsonNode type) {
