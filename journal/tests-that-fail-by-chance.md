@@ -107,3 +107,8 @@ lease came 0.1 s after the answer, and in none did it lapse in the next 12 s. Th
 
 Two tests of held uploads could fail in two ways: a lone file is rewritten after 3 s, and [a late answer condemned its seal](bugs/a-seal-was-condemned-when-its-node-answered-late.md).
 Two of `OldCopyTest` still need a node to answer one question within the product's 2 s.
+
+## A pause that had not begun
+
+On an overloaded machine, `ProducerTest` once got an answer from a fake node that it had just paused. The pause was a task queued on the node's thread, which may serve its sockets first.
+`FakeCluster.pause` now returns only once that task holds the thread. The cause is from reading, and the failure was not repeated.

@@ -86,7 +86,13 @@ final class FakeCluster implements AutoCloseable {
 
     /** Its sockets stay open, but it reads nothing. */
     void pause(int node) {
-        networks.get(node).loops().execute(resume::acquireUninterruptibly);
+        // The thread may serve its sockets before its tasks, so the pause holds only once the task has begun.
+        CompletableFuture<Empty> begun = new CompletableFuture<>();
+        networks.get(node).loops().execute(() -> {
+            begun.complete(Empty.VALUE);
+            resume.acquireUninterruptibly();
+        });
+        begun.join();
     }
 
     synchronized void elect(int node) {
