@@ -15,6 +15,10 @@ That first missed plain sorts and groupings, which begin without DuckDB and hand
 **What was dropped on paper.** A process for each result does not fit a small node, and two DuckDBs would each want all the memory. Holding back every result would end streaming.
 Skipping the given rows in any order needs a hash of each, and would give a group twice if its floating sum came out otherwise.
 
+**What was tried and failed.** `RLIMIT_DATA` on the process, 250 MiB above its use, on a real node. Three queries that never fit then failed alone, and the process lived.
+But eight ordinary queries at once ended it, since each thread's stack of 64 MiB counts and none could be started. One of the three also left the allocator with 240 MiB more reserved, which that limit counts although it is not in use.
+A limit that follows the use would still refuse memory to whoever asks next, and a refusal in a call from Java aborts the process.
+
 **Cost, and what is left.** Every result from DuckDB is checksummed; that was not measured. An innocent heavy statement can be delayed by 5 s after a restart.
 A result whose rows come in another order the second time is still broken off by a query's first offence, by its second if it could not be blamed, and by queries that differ each time.
 

@@ -14,7 +14,7 @@ The first version of this one ended a node with 60 subqueries over rows of 1 MB:
 
 **Cost.** Rows that find no spare heap are copied once more on their way to disk. Requests and background work get less than two thirds of the pool while much is lent. Speed was not measured.
 
-**What is left.** A single row of over 512 KiB cannot be sliced, so a cursor that stops on one really holds it. Such rows share 1/64 of `node.memory`, and beyond that other reads of them get `OVERLOADED`.
+**What is left.** A single row of over 512 KiB cannot be sliced. Such rows share 1/64 of `node.memory`, and [wait on disk for a slow client](slow-clients-held-large-rows.md).
 DuckDB's inputs let go of theirs at once, so a query does not wait for itself. A task that is over 1 GiB ahead, or finds the spill folder full, has to stand still, and fails after 5 s of that if another waits for its memory.
 
 **Tests.** `ScanMemoryTest.readersThatHaveStoppedKeepNoOtherWaiting` and `oneQueryDoesNotWaitForTheLargeRowsThatItHasSeen` fail without the fix. `DeliveryTest` and `TaskMemoryTest` cover the rules, and `LeastNodeTest` the whole.

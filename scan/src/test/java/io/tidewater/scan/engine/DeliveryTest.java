@@ -88,9 +88,9 @@ class DeliveryTest {
         assertThat(room.largeRows().reservedBytes()).isZero();
     }
 
-    /** A known issue: the read should pass, however slowly others take their rows. */
+    /** Readers keep them while a client is slow only if the spill folder has no room for an outbox. */
     @Test
-    void expectedFailureOfAReadBehindClientsThatHaveStoppedWithinLargeRows() {
+    void aReadIsRefusedBehindReadersThatKeepTheirLargeRows() {
         // The first row lies in the spare heap, and the second takes the turn.
         holding(page(1, 3 * MIB / 2), 60_000).take();
         holding(page(1, 3 * MIB / 2), 60_000).take();

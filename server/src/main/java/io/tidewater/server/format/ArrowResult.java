@@ -2,14 +2,11 @@ package io.tidewater.server.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Map;
@@ -35,8 +32,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 final class ArrowResult {
     private ArrowResult() {}
 
-    static void write(QueryResult result, OutputStream out) throws IOException {
-        QueryPage.Head head = result.head();
+    static void write(QueryPage.Head head, ResultOutput out) throws IOException {
         Schema schema = new Schema(
                 head.columns().stream().map(ArrowResult::field).toList(),
                 Map.of("tidewater.cut", head.cut().toString(), "tidewater.behind", JsonResult.textOf(head.behind())));
@@ -45,13 +41,14 @@ final class ArrowResult {
             // It is not closed on failure, because closing would mark the end of a stream that is not whole.
             ArrowStreamWriter writer = new ArrowStreamWriter(root, null, out);
             writer.start();
-            for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
+            out.writeBatches(batch -> {
                 for (int index = 0; index < head.columns().size(); index++) {
                     fill(root.getVector(index), batch.column(index));
                 }
                 root.setRowCount(batch.rowCount());
                 writer.writeBatch();
-            }
+                root.clear();
+            });
             writer.end();
         }
     }

@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.core.protocol.QueryPage;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,15 +16,15 @@ import java.util.stream.IntStream;
 final class CsvResult {
     private CsvResult() {}
 
-    static void write(QueryResult result, OutputStream out) throws IOException {
+    static void write(QueryPage.Head head, ResultOutput out) throws IOException {
         CsvWriter csv = CsvWriter.builder()
                 .lineDelimiter(LineDelimiter.LF)
                 .quoteStrategy(QuoteStrategies.EMPTY)
                 .build(out, UTF_8);
-        List<ResultColumn> columns = result.head().columns();
+        List<ResultColumn> columns = head.columns();
         csv.writeRecord(columns.stream().map(ResultColumn::name).toList());
-        String[] fields = new String[columns.size()];
-        for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
+        out.writeBatches(batch -> {
+            String[] fields = new String[columns.size()];
             ColumnVector[] vectors =
                     IntStream.range(0, columns.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
             for (int row = 0; row < batch.rowCount(); row++) {
@@ -35,7 +33,7 @@ final class CsvResult {
                 }
                 csv.writeRecord(fields);
             }
-        }
+        });
         csv.flush();
     }
 }

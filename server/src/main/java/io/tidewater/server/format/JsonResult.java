@@ -10,9 +10,7 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -26,10 +24,9 @@ public final class JsonResult {
 
     private JsonResult() {}
 
-    static void write(QueryResult result, OutputStream out) throws IOException {
+    static void write(QueryPage.Head head, ResultOutput out) throws IOException {
         // It is not closed on failure, because closing would finish the brackets of a result that is not whole.
         JsonGenerator json = JSON.createGenerator(out);
-        QueryPage.Head head = result.head();
         json.writeStartObject();
         json.writeArrayFieldStart("columns");
         for (ResultColumn column : head.columns()) {
@@ -40,9 +37,7 @@ public final class JsonResult {
         }
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
-        for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
-            writeRows(json, head.columns(), batch);
-        }
+        out.writeBatches(batch -> writeRows(json, head.columns(), batch));
         json.writeEndArray();
         // A cut can be many times the size of the rows, and has nothing to escape.
         byte[] cut = head.cut().toString().getBytes(ISO_8859_1);

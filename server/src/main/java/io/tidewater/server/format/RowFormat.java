@@ -50,10 +50,11 @@ public enum RowFormat {
 
     /** Writes a whole result. If the result fails, what was written is left unfinished. */
     public void write(QueryResult result, OutputStream out) throws IOException {
+        ResultOutput output = new ResultOutput(result, out);
         switch (this) {
-            case JSON -> JsonResult.write(result, out);
-            case CSV -> CsvResult.write(result, out);
-            case ARROW -> ArrowResult.write(result, out);
+            case JSON -> JsonResult.write(result.head(), output);
+            case CSV -> CsvResult.write(result.head(), output);
+            case ARROW -> ArrowResult.write(result.head(), output);
         }
     }
 }

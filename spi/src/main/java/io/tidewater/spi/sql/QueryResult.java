@@ -18,6 +18,11 @@ public interface QueryResult extends AutoCloseable {
     /** Says that the reader has dropped the last rows. Large ones otherwise keep other reads waiting until it asks for more. */
     default void letGo() {}
 
+    /** An empty one for the caller to close, or null if this result's rows keep nobody waiting. */
+    default @Nullable Outbox newOutbox() {
+        return null;
+    }
+
     @Override
     void close();
 }

@@ -58,6 +58,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
             List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
 
+    private final Engine engine;
     private final Names names;
     private final QueryLog log;
     private final CatalogTables catalogTables;
@@ -74,6 +75,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             Readers readers,
             RowWriter writer,
             List<SystemTable> otherSystemTables) {
+        this.engine = engine;
         Parser parser = new Parser(engine);
         ViewCompiler views = new ViewCompiler(engine);
         names = new Names(cluster);
@@ -317,7 +319,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 query.beginStep(Wait.Cause.PLANNING);
                 Selects.Planned select = selects.planShared(start, query);
                 BatchStream rows = select.start();
-                yield new StatementResult("SELECT", head(select.plan().columns(), select.snapshot()), rows, query);
+                yield new StatementResult(
+                        "SELECT",
+                        head(select.plan().columns(), select.snapshot()),
+                        rows,
+                        query,
+                        () -> new SpooledOutbox(engine));
             }
             case Command.Explain explain -> explain(explain, query);
             case Command.Insert insert -> done("INSERT", inserts.run(insert, query), query);
@@ -381,7 +388,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private static QueryResult listing(
             String command, QueryPage.Head head, Stream<? extends List<?>> rows, RunningQuery query) {
-        return new StatementResult(command, head, new RowStream(head.columns(), rows), query);
+        return new StatementResult(command, head, new RowStream(head.columns(), rows), query, () -> null);
     }
 
     private static QueryResult done(String command, QueryPage.Head head, RunningQuery query) {

@@ -4,7 +4,9 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.sql.Outbox;
 import io.tidewater.spi.sql.QueryResult;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement's rows. Reaching their end, failing and closing all end the statement. */
@@ -13,12 +15,19 @@ final class StatementResult implements QueryResult {
     private final QueryPage.Head head;
     private final BatchStream rows;
     private final RunningQuery query;
+    private final Supplier<@Nullable Outbox> outboxes;
 
-    StatementResult(String command, QueryPage.Head head, BatchStream rows, RunningQuery query) {
+    StatementResult(
+            String command,
+            QueryPage.Head head,
+            BatchStream rows,
+            RunningQuery query,
+            Supplier<@Nullable Outbox> outboxes) {
         this.command = command;
         this.head = head;
         this.rows = rows;
         this.query = query;
+        this.outboxes = outboxes;
     }
 
     @Override
@@ -53,6 +62,11 @@ final class StatementResult implements QueryResult {
     @Override
     public void letGo() {
         rows.letGo();
+    }
+
+    @Override
+    public @Nullable Outbox newOutbox() {
+        return outboxes.get();
     }
 
     @Override

@@ -122,7 +122,8 @@ final class Backend implements UntypedValues.Finder {
                 query.sql(),
                 deadline,
                 (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel)));
-        return new Rows(result.head().columns(), () -> explaining(sql, result::next), result::letGo, cancel);
+        return new Rows(
+                result.head().columns(), () -> explaining(sql, result::next), result::letGo, result::newOutbox, cancel);
     }
 
     /** Returns the command tag. */

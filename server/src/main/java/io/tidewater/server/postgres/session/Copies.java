@@ -64,7 +64,7 @@ final class Copies {
                     rows.columns().stream().map(PostgresType::of).toList();
             long count = 0;
             for (; rows.advance(); count++) {
-                out.send('d', body -> encoder.write(types, rows.vectors(), rows.row(), body));
+                rows.send(out, 'd', body -> encoder.write(types, rows.vectors(), rows.row(), body));
             }
             out.send('c');
             return count;

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -8,13 +9,16 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.spi.sql.Outbox;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +30,14 @@ final class Rows {
     private final List<ResultColumn> columns;
     private final Supplier<@Nullable ColumnBatch> batches;
     private final Runnable letGo;
+    private final Supplier<@Nullable Outbox> outboxes;
     private final CompletableFuture<Void> cancel;
 
     private List<ResultColumn> shown;
     private ColumnVector[] vectors = {};
     private int rowCount;
     private int row;
+    private boolean isLarge;
     private boolean ended;
 
     /** Completing {@code cancel} must stop the source of the batches. */
@@ -39,11 +45,13 @@ final class Rows {
             List<ResultColumn> columns,
             Supplier<@Nullable ColumnBatch> batches,
             Runnable letGo,
+            Supplier<@Nullable Outbox> outboxes,
             CompletableFuture<Void> cancel) {
         this.columns = columns;
         this.shown = columns;
         this.batches = batches;
         this.letGo = letGo;
+        this.outboxes = outboxes;
         this.cancel = cancel;
     }
 
@@ -51,7 +59,12 @@ final class Rows {
     static Rows of(List<ResultColumn> columns, List<List<String>> values) {
         BatchBuilder builder = builderOf(columns);
         values.forEach(row -> builder.addRow(row.toArray()));
-        return new Rows(columns, new ArrayDeque<>(List.of(builder.build()))::poll, () -> {}, new CompletableFuture<>());
+        return new Rows(
+                columns,
+                new ArrayDeque<>(List.of(builder.build()))::poll,
+                () -> {},
+                () -> null,
+                new CompletableFuture<>());
     }
 
     static List<ResultColumn> textColumns(String... names) {
@@ -96,10 +109,22 @@ final class Rows {
                 vectors = new ColumnVector[columns.size()];
                 Arrays.setAll(vectors, index -> convert(batch.column(index), index));
                 rowCount = batch.rowCount();
+                isLarge = Outbox.isWantedFor(batch);
                 row = 0;
             }
         }
         return !ended;
+    }
+
+    /** Sends a message that {@code body} makes of the present row, which cannot be read afterwards. */
+    void send(MessageWriter out, char type, Consumer<ByteBuf> body) {
+        try (Outbox outbox = isLarge ? outboxes.get() : null) {
+            if (outbox == null) {
+                out.send(type, body);
+            } else {
+                out.sendThrough(outbox, type, body, this::pause);
+            }
+        }
     }
 
     /** The client may not come back for long. A large row has a batch to itself, and other reads wait for its room. */

@@ -175,7 +175,7 @@ public final class Runner {
         session.resumeWork(rows.cancel());
         long sent = 0;
         for (; sent < Math.min(left, maxRows) && rows.advance(); sent++) {
-            out.send('D', body -> encoder.write(rows.vectors(), rows.row(), body));
+            rows.send(out, 'D', body -> encoder.write(rows.vectors(), rows.row(), body));
         }
         rows.pause();
         portal.rowsSent += sent;

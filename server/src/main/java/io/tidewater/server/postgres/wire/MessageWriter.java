@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.sql.Outbox;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -34,19 +35,33 @@ public final class MessageWriter {
     /** If {@code body} fails, nothing of the message is sent. */
     @SuppressWarnings("ThreadPriorityCheck")
     public void send(char type, Consumer<ByteBuf> body) {
-        int start = buffer.writerIndex();
-        buffer.writeByte(type).writeInt(0);
-        try {
-            body.accept(buffer);
-        } catch (RuntimeException e) {
-            buffer.writerIndex(start);
-            throw e;
-        }
-        buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
+        append(type, body);
         if (buffer.writerIndex() >= SEND_AT_BYTES) {
             flush();
             // Nothing else takes the carrier from a virtual thread whose client keeps up.
             Thread.yield();
+        }
+    }
+
+    /** Sends a large message from the outbox if that has room for it. {@code letGo} then runs before the client is waited for. */
+    public void sendThrough(Outbox outbox, char type, Consumer<ByteBuf> body, Runnable letGo) {
+        append(type, body);
+        for (int at = buffer.readerIndex(); at < buffer.writerIndex(); at += Outbox.PIECE_BYTES) {
+            int length = Math.min(Outbox.PIECE_BYTES, buffer.writerIndex() - at);
+            if (!outbox.add(buffer.array(), buffer.arrayOffset() + at, length)) {
+                flush();
+                return;
+            }
+        }
+        buffer = newBuffer();
+        letGo.run();
+        try {
+            for (byte[] piece = outbox.next(); piece != null; piece = outbox.next()) {
+                buffer.writeBytes(piece);
+                flush();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -87,6 +102,18 @@ public final class MessageWriter {
     /** For how long the client has taken nothing of what is being sent. Any thread may ask. */
     public long blockedMillis() {
         return writing ? Deadline.nowMillis() - writingSinceMillis : 0;
+    }
+
+    private void append(char type, Consumer<ByteBuf> body) {
+        int start = buffer.writerIndex();
+        buffer.writeByte(type).writeInt(0);
+        try {
+            body.accept(buffer);
+        } catch (RuntimeException e) {
+            buffer.writerIndex(start);
+            throw e;
+        }
+        buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
     }
 
     private void report(char type, String severity, PostgresException error) {
