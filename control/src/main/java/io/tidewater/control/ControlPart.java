@@ -150,7 +150,8 @@ public final class ControlPart implements AutoCloseable {
                     self.place(),
                     link::holdsLease,
                     () -> link.leader() != null,
-                    () -> link.state().version());
+                    () -> link.state().version(),
+                    joining::vouchesFor);
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         link.reportMemory(context.memoryBytes());

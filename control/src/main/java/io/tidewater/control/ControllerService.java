@@ -67,7 +67,8 @@ final class ControllerService implements AutoCloseable {
             String place,
             BooleanSupplier holdsLease,
             BooleanSupplier hearsLeader,
-            LongSupplier heardVersion) {
+            LongSupplier heardVersion,
+            Voter.Voucher voucher) {
         this.hearsLeader = hearsLeader;
         this.heardVersion = heardVersion;
         lagging = context.background().trouble("Following the controller's log", Background.NO_TABLE);
@@ -79,7 +80,8 @@ final class ControllerService implements AutoCloseable {
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick),
-                state -> !ControllerTerm.isAway(state, context.nodeId(), place));
+                state -> !ControllerTerm.isAway(state, context.nodeId(), place),
+                voucher);
         acquaintances = new Acquaintances(context.peers(), voters);
         surroundings = new ControllerTerm.Surroundings(
                 context,

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -314,6 +315,82 @@ class IdentityTest extends ClusterFixture {
     }
 
     @Test
+    void votersThatComeBackOneByOneFromARestoredBackupKeepTheirLogs() throws IOException {
+        comeBackFromATrialOn(trial -> new RecordStore(trial).plant(nodes.record(), Instant.now()));
+    }
+
+    /** The trial has the cluster's own ID. */
+    @Test
+    void votersThatComeBackOneByOneFromAPlainCopyKeepTheirLogs() throws IOException {
+        comeBackFromATrialOn(trial ->
+                trial.put(RECORD, nodes.store.get(RECORD, soon()).orElseThrow().bytes(), soon()));
+    }
+
+    @Test
+    void emptyVotersOnAnEmptyStoreTakeNoStateFromTheClusterBefore() throws IOException {
+        startWithTable();
+        List<String> first = List.of("n1", "n2");
+        nodes.loseDisks(first);
+        MemoryObjectStore empty = secondStore();
+        VOTERS.forEach(id -> nodes.otherStores.put(id, empty));
+
+        nodes.start(first);
+        awaitVotersWaitingForTheThird();
+        nodes.loseDisks(List.of("n3"));
+        nodes.start("n3");
+
+        assertThat(nodes.current().tables()).isEmpty();
+    }
+
+    private void comeBackFromATrialOn(Consumer<MemoryObjectStore> fill) throws IOException {
+        long incarnation = startWithTable().incarnation();
+        await("the store vouches for them", () -> nodes.isVouchedFor("first"));
+        MemoryObjectStore trial = secondStore();
+        fill.accept(trial);
+        nodes.create(Tables.table(12, "notes", 3));
+        nodes.killAll();
+        for (String id : VOTERS) {
+            nodes.saveDisk(id);
+            nodes.wipe(id);
+            nodes.otherStores.put(id, trial);
+        }
+        nodes.start(VOTERS);
+        assertThat(nodes.awaitLeaders().incarnation()).isGreaterThan(incarnation);
+
+        for (String id : VOTERS) {
+            if (id.equals("n3")) {
+                awaitVotersWaitingForTheThird();
+            }
+            nodes.kill(id);
+            nodes.putBackDisk(id);
+            nodes.logs.put(id, incarnation);
+            nodes.otherStores.remove(id);
+            nodes.start(id);
+        }
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
+        assertThat(VOTERS).allSatisfy(id -> assertThat(root.resolve(id)).isDirectoryNotContaining("glob:**unused*"));
+    }
+
+    private void awaitVotersWaitingForTheThird() {
+        for (String id : List.of("n1", "n2")) {
+            await(
+                    id + " has heard the other, and not n3",
+                    () -> String.valueOf(nodes.part(id).describe().votingTrouble())
+                            .contains("voters n3 to answer"));
+        }
+    }
+
+    private static MemoryObjectStore secondStore() {
+        return new MemoryObjectStore() {
+            @Override
+            public String address() {
+                return "s3://memory/second";
+            }
+        };
+    }
+
+    @Test
     void aNodeThatHasRunSinceTheFirstStartStaysOutOfARestoredBackup() throws IOException {
         nodes.start("n4");
         startWithTable();
@@ -475,12 +552,7 @@ class IdentityTest extends ClusterFixture {
     }
 
     private void moveVotersToACopy() {
-        MemoryObjectStore copy = new MemoryObjectStore() {
-            @Override
-            public String address() {
-                return "s3://memory/copy";
-            }
-        };
+        MemoryObjectStore copy = secondStore();
         copy.put(RECORD, nodes.store.get(RECORD, soon()).orElseThrow().bytes(), soon());
         VOTERS.forEach(id -> nodes.otherStores.put(id, copy));
     }

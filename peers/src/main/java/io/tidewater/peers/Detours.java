@@ -45,7 +45,7 @@ final class Detours {
     }
 
     /** @param nodeId the receiver on the way to the relay, and the sender from there on */
-    private record Parcel(String nodeId, int methodId, long timeoutMillis, byte[] request) {}
+    record Parcel(String nodeId, int methodId, long timeoutMillis, byte[] request) {}
 
     private static final Codec<byte[]> BYTES = Codecs.of((bytes, out) -> out.writeBytes(bytes), ByteBufUtil::getBytes);
     private static final Codec<Parcel> PARCEL = Codecs.of(
@@ -55,8 +55,7 @@ final class Detours {
             },
             in -> new Parcel(Codecs.TEXT.decode(in), in.readInt(), in.readLong(), ByteBufUtil.getBytes(in)));
 
-    private static final Method<Parcel, byte[]> RELAY =
-            new Method<>(797, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
+    static final Method<Parcel, byte[]> RELAY = new Method<>(797, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
     private static final Method<Parcel, byte[]> DELIVER =
             new Method<>(798, "a relayed call", Method.Lane.BULK, PARCEL, BYTES);
 

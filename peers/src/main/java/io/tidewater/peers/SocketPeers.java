@@ -5,6 +5,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Connection;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Empty;
@@ -17,6 +18,7 @@ import io.tidewater.spi.sql.Access;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,7 +45,6 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private record Dialled(Connection connection, long atNanos) {}
 
     private final Caller self;
-    private final Hello hello;
     private final Network network;
     private final Dispatcher<Caller> dispatcher;
     private final TreeFanout fanout;
@@ -55,12 +56,15 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Map<String, String> lastRefusals = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
 
+    private volatile Hello hello;
+
     public SocketPeers(String nodeId, @Nullable String secret, Network network, Dispatcher<Caller> dispatcher) {
         this.self = new Caller(nodeId, Access.ALL);
         this.hello = Hello.ofNode(nodeId, secret);
         this.network = network;
         this.dispatcher = dispatcher;
         dispatcher.carryLanesOn(network);
+        dispatcher.screenNodes(this::screen);
         dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         this.detours = new Detours(nodeId, direct);
         detours.serveOn(this);
@@ -116,6 +120,14 @@ public final class SocketPeers implements Peers, AutoCloseable {
     }
 
     @Override
+    public synchronized void belongTo(long clusterId) {
+        if (clusterId != 0 && !Objects.equals(hello.clusterId(), clusterId)) {
+            hello = hello.inCluster(clusterId);
+            lines.forEach((line, dialled) -> dialled.connection().greetAgain(hello.to(line.nodeId(), line.lane())));
+        }
+    }
+
+    @Override
     public void onDisconnect(Consumer<String> listener) {
         disconnectListeners.add(listener);
     }
@@ -137,6 +149,32 @@ public final class SocketPeers implements Peers, AutoCloseable {
         List<String> nodes = List.copyOf(addresses.keySet());
         addresses.clear();
         nodes.forEach(nodeId -> hangUp(nodeId, _ -> true));
+    }
+
+    /** Addresses are reused, so whoever answers at one may be another node, or one of another cluster. */
+    private void screen(Hello caller, Method<?, ?> method) {
+        if (!self.nodeId().equals(caller.callee())) {
+            throw refusal("Node %s answers at the address of node %s".formatted(self.nodeId(), caller.callee()));
+        }
+        Long own = hello.clusterId();
+        Long theirs = caller.clusterId();
+        if (theirs == null || theirs.equals(own) || method.crossesClusters()) {
+            return;
+        }
+        if (own != null) {
+            throw refusal("Node %s belongs to cluster %016x, and node %s to %016x"
+                    .formatted(self.nodeId(), own, caller.nodeId(), theirs));
+        }
+        // The receiver would not learn the sender's cluster.
+        if (method.id() == Detours.RELAY.id()) {
+            throw refusal("Node %s has joined no cluster yet".formatted(self.nodeId()));
+        }
+    }
+
+    private static TidewaterException refusal(String message) {
+        return Problem.of(ErrorCode.UNAVAILABLE, message)
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .toException();
     }
 
     private void hangUp(String nodeId, Predicate<Method.Lane> which) {
@@ -171,7 +209,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
             return null;
         }
         Network threads = network.forLane(line.lane());
-        Connection connection = new Connection(threads, Network.parseAddress(address), hello.forLane(line.lane()));
+        Connection connection =
+                new Connection(threads, Network.parseAddress(address), hello.to(line.nodeId(), line.lane()));
         Dialled fresh = new Dialled(connection, System.nanoTime());
         lines.put(line, fresh);
         fresh.connection()

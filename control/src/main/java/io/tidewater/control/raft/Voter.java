@@ -80,6 +80,11 @@ public final class Voter implements AutoCloseable {
      */
     public record Term(long number, ControlState state, boolean inDoubt, LeaderWatch.@Nullable Loss predecessor) {}
 
+    /** Says whether another voter's incarnation is one of this voter's store. It may block. */
+    public interface Voucher {
+        boolean vouchesFor(long ownIncarnation, long offered);
+    }
+
     private final String self;
     private final List<String> voters;
     private final Path directory;
@@ -102,6 +107,7 @@ public final class Voter implements AutoCloseable {
     private final Semaphore alarm = new Semaphore(0);
 
     private final Predicate<ControlState> canServe;
+    private final Voucher voucher;
     private final Trouble failing;
     private final Thread watcher;
     private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
@@ -118,7 +124,9 @@ public final class Voter implements AutoCloseable {
             List<String> voters,
             long snapshotEvery,
             Runnable onRoleChange,
-            Predicate<ControlState> canServe) {
+            Predicate<ControlState> canServe,
+            Voucher voucher) {
+        this.voucher = voucher;
         this.canServe = canServe;
         this.self = context.nodeId();
         this.voters = voters;
@@ -352,7 +360,7 @@ public final class Voter implements AutoCloseable {
             Standing own = current.standing();
             catchingUp = current.gate().needsAnswers(own.end());
             if (catchingUp) {
-                Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
+                Map<String, Standing> answers = vouchedStandings(own);
                 answers.put(self, current.standing());
                 if (isOutdated(current, answers)) {
                     return true;
@@ -360,13 +368,20 @@ public final class Voter implements AutoCloseable {
                 current.gate().hear(answers);
                 firstRound.complete(null);
                 awaitAlarm(ROUND_MILLIS);
-            } else if (own.blank() && isOutdated(current, ask(voters, STANDING, Empty.VALUE))) {
+            } else if (own.blank() && isOutdated(current, vouchedStandings(own))) {
                 return true;
             } else {
                 watchLeader(current);
             }
         }
         return false;
+    }
+
+    /** A voter that has gone on in another store counts as silent. */
+    private Map<String, Standing> vouchedStandings(Standing own) {
+        Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
+        answers.values().removeIf(other -> !voucher.vouchesFor(own.incarnation(), other.incarnation()));
+        return answers;
     }
 
     private static boolean isOutdated(RaftMember current, Map<String, Standing> answers) {

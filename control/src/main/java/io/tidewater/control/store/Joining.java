@@ -8,6 +8,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class Joining implements AutoCloseable {
 
     private final ObjectStore store;
     private final Supplier<DurableTables> tables;
+    private final Peers peers;
     private final StoreProof proof;
     private final MembershipFile file;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
@@ -64,6 +66,10 @@ public final class Joining implements AutoCloseable {
     /** Owned by the caller of {@link #joined}. */
     private List<Long> voterRuns = List.of();
 
+    // Once there is a proof, owned by the caller of vouchesFor.
+    private long recordedIncarnation;
+    private Deadline nextLook = Deadline.afterMillis(0);
+
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
@@ -73,11 +79,10 @@ public final class Joining implements AutoCloseable {
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
         this.voters = voters;
+        this.peers = context.peers();
+        peers.belongTo(kept.clusterId());
         this.proof = new StoreProof(
-                store,
-                context.peers(),
-                voters,
-                hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of());
+                store, peers, voters, hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of());
     }
 
     public void start() {
@@ -104,8 +109,26 @@ public final class Joining implements AutoCloseable {
         return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
     }
 
+    /**
+     * Whether a voter whose log is of one incarnation may go by another voter's. The store has each incarnation before any
+     * log does, and a cluster's ID cannot tell: a copy of the store has the same, and a new store has none. One thread calls
+     * it, once there is a proof, and it blocks.
+     */
+    public boolean vouchesFor(long own, long offered) {
+        boolean hasNothingToLose = own == 0 && proved.join().clusterId() != 0;
+        if (hasNothingToLose || offered <= Math.max(own, recordedIncarnation)) {
+            return true;
+        }
+        if (nextLook.hasPassed()) {
+            recordedIncarnation = Math.max(recordedIncarnation, read(true).incarnation());
+            nextLook = Deadline.afterMillis(MAX_PAUSE_MILLIS);
+        }
+        return offered <= recordedIncarnation;
+    }
+
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
     public void joined(long clusterId, ClusterState state) {
+        peers.belongTo(clusterId);
         List<Long> runs = voters.stream()
                 .map(state.members()::get)
                 .filter(Objects::nonNull)
@@ -133,7 +156,10 @@ public final class Joining implements AutoCloseable {
         long pauseMillis = FIRST_PAUSE_MILLIS;
         while (!proved.isDone()) {
             try {
-                proved.complete(prove());
+                Identity identity = prove();
+                peers.belongTo(identity.clusterId());
+                recordedIncarnation = identity.incarnation();
+                proved.complete(identity);
             } catch (RuntimeException e) {
                 TidewaterException failure = TidewaterException.from(e);
                 boolean refused = !failure.code().isTransient();

@@ -37,8 +37,9 @@ final class StoreProof {
      */
     record Sighting(boolean seen, long receipt, String storeAddress) {}
 
-    private static final Method<Question, Sighting> WITNESS =
-            Method.of(120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class);
+    private static final Method<Question, Sighting> WITNESS = Method.of(
+                    120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class)
+            .acrossClusters();
 
     /** In place of a probe, it asks for the address alone, which needs no store. */
     private static final long NO_PROBE = 0;

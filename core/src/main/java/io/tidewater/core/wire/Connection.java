@@ -128,6 +128,11 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    /** Replaces a node's greeting, for all that is sent after it. */
+    public void greetAgain(Hello hello) {
+        send(Hello.METHOD, hello);
+    }
+
     /** Closes the connection unless the other end soon shows that it lives. For callers with long timeouts. */
     public void checkAlive() {
         if (channel.isOpen()) {

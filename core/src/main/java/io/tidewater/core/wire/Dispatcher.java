@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Dispatcher<C> {
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
     private volatile @Nullable Network lanes;
+    private volatile BiConsumer<Hello, Method<?, ?>> screen = (_, _) -> {};
 
     /** {@code admit} throws a {@link TidewaterException} to turn a caller away. It must verify any node ID. */
     public Dispatcher(Function<Hello, C> admit) {
@@ -63,6 +65,11 @@ public final class Dispatcher<C> {
     /** From now on, nodes' connections for a lane with a thread of its own move to that thread of this network. */
     public void carryLanesOn(Network network) {
         lanes = network;
+    }
+
+    /** From now on, {@code check} sees each greeting and request of a node, and throws to refuse it. */
+    public void screenNodes(BiConsumer<Hello, Method<?, ?>> check) {
+        screen = check;
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
@@ -130,7 +137,7 @@ public final class Dispatcher<C> {
         private final ClientBuffers buffers;
         private final AnswerCodecs codecs = new AnswerCodecs();
         private @Nullable C caller;
-        private boolean fromNode;
+        private @Nullable Hello node;
         private int openRequests;
         private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
@@ -145,17 +152,25 @@ public final class Dispatcher<C> {
             int methodId = frame.readUnsignedShort();
             int call = frame.readInt();
             if (methodId == Hello.METHOD.id()) {
-                greet(context, frame);
+                if (node != null && !wantsAnswer) {
+                    node = decode(Hello.METHOD, frame);
+                } else {
+                    greet(context, frame);
+                }
                 return;
             }
             if (caller == null) {
                 throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "A connection must start with a greeting");
             }
             try {
-                if (methodId >= Method.FIRST_PEER_ID && !fromNode) {
+                if (methodId >= Method.FIRST_PEER_ID && node == null) {
                     throw new TidewaterException(ErrorCode.FORBIDDEN, "Method %d is for nodes".formatted(methodId));
                 }
-                run(context, route(methodId), frame, caller, wantsAnswer, call);
+                Route<?, ?, C> route = route(methodId);
+                if (node != null) {
+                    screen.accept(node, route.method());
+                }
+                run(context, route, frame, caller, wantsAnswer, call);
             } catch (RuntimeException e) {
                 Problem problem = describe(e);
                 if (wantsAnswer) {
@@ -187,8 +202,9 @@ public final class Dispatcher<C> {
                 hello.requireKnownVersion();
                 Doorway.requireTls(context.channel());
                 C admitted = admit.apply(hello);
-                fromNode = hello.nodeId() != null;
-                if (fromNode) {
+                if (hello.nodeId() != null) {
+                    screen.accept(hello, Hello.METHOD);
+                    node = hello;
                     Doorway.welcomeNode(context.channel());
                 } else {
                     Doorway.welcome(context.channel());
@@ -197,7 +213,7 @@ public final class Dispatcher<C> {
                 caller = admitted;
                 decoder.allowFullSize();
                 Network home = lanes;
-                if (fromNode && home != null && hello.lane() != null && hello.lane().ownThread != null) {
+                if (node != null && home != null && hello.lane() != null && hello.lane().ownThread != null) {
                     welcomeOn(home.forLane(hello.lane()), context);
                     return;
                 }

@@ -10,29 +10,38 @@ import org.jspecify.annotations.Nullable;
  * @param nodeId the caller, if it is a node
  * @param secret a node's cluster secret or a client's API key
  * @param lane what a node will use the connection for
+ * @param callee the node that a node means to reach
+ * @param clusterId a node's cluster, once it knows that
  */
 public record Hello(
         int protocolVersion,
         @Nullable String nodeId,
         @Nullable String secret,
-        Method.@Nullable Lane lane) {
+        Method.@Nullable Lane lane,
+        @Nullable String callee,
+        @Nullable Long clusterId) {
     private static final int CLIENT_VERSION = 1;
 
     /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
-    private static final int NODE_VERSION = 3;
+    private static final int NODE_VERSION = 4;
 
-    static final Method<Hello, Empty> METHOD = Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class);
+    static final Method<Hello, Empty> METHOD =
+            Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class).acrossClusters();
 
     public static Hello ofClient(@Nullable String key) {
-        return new Hello(CLIENT_VERSION, null, key, null);
+        return new Hello(CLIENT_VERSION, null, key, null, null, null);
     }
 
     public static Hello ofNode(String nodeId, @Nullable String secret) {
-        return new Hello(NODE_VERSION, nodeId, secret, null);
+        return new Hello(NODE_VERSION, nodeId, secret, null, null, null);
     }
 
-    public Hello forLane(Method.Lane chosen) {
-        return new Hello(protocolVersion, nodeId, secret, chosen);
+    public Hello to(String node, Method.Lane chosen) {
+        return new Hello(protocolVersion, nodeId, secret, chosen, node, clusterId);
+    }
+
+    public Hello inCluster(long id) {
+        return new Hello(protocolVersion, nodeId, secret, lane, callee, id);
     }
 
     void requireKnownVersion() {

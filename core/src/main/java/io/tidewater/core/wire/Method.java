@@ -7,8 +7,16 @@ import org.jspecify.annotations.Nullable;
  * scans 400, SQL 500, views and search 600, watermarks and forwarding 700, mirrors 800.
  *
  * @param takesDetours whether a node's call may go through a third node while the direct link is broken
+ * @param crossesClusters whether a node of another cluster may call it
  */
-public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Codec<R> response, boolean takesDetours) {
+public record Method<Q, R>(
+        int id,
+        String name,
+        Lane lane,
+        Codec<Q> request,
+        Codec<R> response,
+        boolean takesDetours,
+        boolean crossesClusters) {
     /** Methods from this ID on are for nodes alone. */
     public static final int FIRST_PEER_ID = 100;
 
@@ -36,12 +44,17 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
     }
 
     public Method(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
-        this(id, name, lane, request, response, false);
+        this(id, name, lane, request, response, false, false);
     }
 
     /** For work that only one node can do, in calls that need no order and keep nothing for a connection. */
     public Method<Q, R> withDetours() {
-        return new Method<>(id, name, lane, request, response, true);
+        return new Method<>(id, name, lane, request, response, true, crossesClusters);
+    }
+
+    /** For the calls by which nodes find out whether they belong together. */
+    public Method<Q, R> acrossClusters() {
+        return new Method<>(id, name, lane, request, response, takesDetours, true);
     }
 
     public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {

@@ -79,7 +79,7 @@ class ConnectionTest {
         Connection connection = new Connection(
                 network.forLane(Method.Lane.CONTROLLER),
                 address,
-                Hello.ofNode("n1", "key").forLane(Method.Lane.CONTROLLER));
+                Hello.ofNode("n1", "key").to("n2", Method.Lane.CONTROLLER));
         connection.call(FOR_NODES, new Text("first"), 60_000).join();
         CompletableFuture<Void> released = new CompletableFuture<>();
         network.loops().forEach(loop -> loop.execute(released::join));
@@ -96,7 +96,7 @@ class ConnectionTest {
     void aNodeOfAnotherProtocolIsRefusedWithBothVersions() {
         int own = Hello.ofNode("n1", "key").protocolVersion();
         for (int other : new int[] {own - 1, own + 1}) {
-            Connection connection = new Connection(network, address, new Hello(other, "n2", "key", null));
+            Connection connection = new Connection(network, address, new Hello(other, "n2", "key", null, null, null));
 
             assertThat(problemOf(connection.call(ECHO, new Text("x"), 60_000)).message())
                     .contains("protocol %d to nodes, and node n2 speaks %d. Run one release".formatted(own, other));

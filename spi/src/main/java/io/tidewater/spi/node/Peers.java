@@ -21,6 +21,9 @@ public interface Peers extends Calls {
     /** Records a node's native {@code host:port}. The controller's client calls this for voters and members. */
     void locate(String nodeId, String address);
 
+    /** Names this node's cluster. From then on, only {@link Method#crossesClusters} calls pass between it and another's nodes. */
+    void belongTo(long clusterId);
+
     /** Hears a node's ID when a connection to it breaks or is refused: the first sign of {@code kill -9}. */
     void onDisconnect(Consumer<String> listener);
 
