@@ -92,6 +92,7 @@ public final class Node implements AutoCloseable {
 
     private final ControlPart control;
     private final LogPart log;
+    private final OperatorEndpoints operators;
 
     private Node(Settings settings, Interposer interposer, ArrayDeque<AutoCloseable> started) {
         this.started = started;
@@ -229,7 +230,7 @@ public final class Node implements AutoCloseable {
         new SqlEndpoint(services, new Tickets(context, routes), routes);
         new StageEndpoints(services, routes);
         new IcebergEndpoints(services, lake, routes);
-        new OperatorEndpoints(self, control, context.metrics(), routes);
+        operators = new OperatorEndpoints(self, control, context.metrics(), routes);
         new KeyEndpoints(services, gatekeeper, keys, routes);
         new ConsoleOverview(services, systemTables, routes);
         ConsolePages.addTo(routes);
@@ -268,7 +269,7 @@ public final class Node implements AutoCloseable {
 
     /** Completes when a restore has replaced this run's incarnation. Then {@link #abandon} it, and start another. */
     CompletableFuture<Void> whenReplaced() {
-        return control.whenReplaced();
+        return control.whenReplaced().thenCompose(_ -> operators.whenAnswered());
     }
 
     /** Stops without a handover, since nobody will go on with its logs. */

@@ -59,6 +59,31 @@ class SurvivorsTest {
         }
     }
 
+    /** The restore needs this node as its third, so it cannot end before the node has started afresh. */
+    @Test
+    void aSurvivorAnswersTheOperatorBeforeItStartsAfresh() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), Interposer.NONE, NODES + 1)) {
+            cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 4)");
+            cluster.post(0, "/v1/wait", Map.of("tokens", write(cluster, 0), "stage", "durable", "timeout_ms", 120_000))
+                    .ok();
+            for (int voter = 0; voter < NODES; voter++) {
+                cluster.stop(voter);
+                Files.move(directory.resolve("n" + (voter + 1)), directory.resolve("lost" + voter));
+            }
+            cluster.start(0);
+            cluster.start(1);
+            cluster.start(2, Map.of("node.roles", "controller"));
+
+            cluster.discardLogs(NODES);
+
+            eventually(() -> cluster.sql(0, "FROM system.nodes WHERE caught_up")
+                            .get("rows")
+                            .size()
+                    == NODES + 1);
+            assertThat(cluster.sql(0, "FROM t").get("rows")).hasSize(PRODUCERS);
+        }
+    }
+
     private static List<String> write(InProcessCluster cluster, int sequence) {
         return IntStream.range(0, PRODUCERS)
                 .mapToObj(producer -> cluster.write(

@@ -166,10 +166,12 @@ public final class Controller {
 
     public CompletableFuture<Answer> request(ControlProtocol.Request request) {
         if (waitingFor != null) {
+            Answer answer = Answer.waiting(waitingFor);
             if (request.command() instanceof Command.DiscardLogs) {
                 admissions.discardLogs();
+                answer = adoption == null ? answer : answer.withVerdict(Answer.Verdict.RESTORING);
             }
-            return CompletableFuture.completedFuture(Answer.waiting(waitingFor));
+            return CompletableFuture.completedFuture(answer);
         }
         planWanted = true;
         return requests.add(request, nowMillis);

@@ -37,7 +37,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -65,9 +64,6 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** News that takes longer than this to apply is answered with the old version, to show that the node lives. */
     private static final long APPLY_MILLIS = 100;
 
-    /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
-    private static final long FAREWELL_MILLIS = 3_000;
-
     /** After this long without the controller's answer, a read asks the store about floors too. */
     private static final long REFRESH_PATIENCE_MILLIS = 500;
 
@@ -90,7 +86,6 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Thread.ofPlatform().name("cluster-listeners").daemon().factory());
     private final AtomicBoolean announcing = new AtomicBoolean();
     private final AtomicBoolean nudged = new AtomicBoolean();
-    private final AtomicInteger discarding = new AtomicInteger();
     private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
     /** Guarded by itself. */
@@ -161,9 +156,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** Completes when a later incarnation has replaced the one that this run has lived in. */
     public CompletableFuture<Void> whenReplaced() {
-        return replaced.thenRunAsync(
-                () -> await(() -> discarding.get() == 0, Deadline.afterMillis(FAREWELL_MILLIS)),
-                Thread::startVirtualThread);
+        return replaced.copy();
     }
 
     /** Ends the lease for good, as a restore does. */
@@ -233,13 +226,16 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 Thread::startVirtualThread);
     }
 
-    /** It waits for no news, since this node may have to start afresh before it hears any. */
+    /** It waits for no news, since this node may have to start afresh before it hears any, and the restore may need it to. */
     public CompletableFuture<Void> discardLogs(Deadline deadline) {
-        discarding.incrementAndGet();
         return CompletableFuture.runAsync(
-                        () -> voters.request(new Command.DiscardLogs(), published.version(), deadline, () -> closed),
-                        Thread::startVirtualThread)
-                .whenComplete((_, _) -> discarding.decrementAndGet());
+                () -> voters.request(
+                        new Command.DiscardLogs(),
+                        published.version(),
+                        deadline,
+                        () -> closed,
+                        answer -> answer.verdict() == Answer.Verdict.RESTORING && replaced.isDone()),
+                Thread::startVirtualThread);
     }
 
     /** Blocks until the leaderships that can move have moved, the controller is silent, or the deadline passes. */

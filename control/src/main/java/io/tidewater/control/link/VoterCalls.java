@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the controller's leader among the voters, and repeats requests until they are answered. Any thread may call. */
 final class VoterCalls {
@@ -66,6 +67,16 @@ final class VoterCalls {
 
     /** Blocks, and returns the version of a state that shows the command's effect. This node knows {@code knownVersion}. */
     long request(Command command, long knownVersion, Deadline deadline, BooleanSupplier stopped) {
+        return request(command, knownVersion, deadline, stopped, _ -> false);
+    }
+
+    /** The same, but it also returns at an answer that is not final and {@code suffices}. */
+    long request(
+            Command command,
+            long knownVersion,
+            Deadline deadline,
+            BooleanSupplier stopped,
+            Predicate<Answer> suffices) {
         ControlProtocol.Request request =
                 new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command);
 
@@ -77,7 +88,7 @@ final class VoterCalls {
             if (answer.refusal() != null) {
                 throw attempts.conclude(answer).toException();
             }
-            if (answer.waitingFor() == null) {
+            if (answer.waitingFor() == null || suffices.test(answer)) {
                 return answer.version();
             }
             attempts.noteRepeat();

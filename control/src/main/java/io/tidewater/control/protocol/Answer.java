@@ -22,7 +22,9 @@ public record Answer(
         /** The edit is of a revision that has passed, so no attempt at it that is still on its way can be taken. */
         OVERTAKEN,
         /** The node's run has lived in an incarnation that a later one has replaced, or has lost its ID. Only a new run can register. */
-        REPLACED
+        REPLACED,
+        /** The logs are discarded and the store has the new incarnation. The restore waits only for nodes to join it. */
+        RESTORING
     }
 
     public static Answer done(long version) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** Health, metrics, and an operator's commands to the controller. */
@@ -28,6 +30,10 @@ public final class OperatorEndpoints {
     private record Action(
             String risk, boolean canLoseRows, BiFunction<Arguments, Deadline, CompletableFuture<Void>> run) {}
 
+    /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
+    private static final long FAREWELL_MILLIS = 3_000;
+
+    private final Map<Exchange, CompletableFuture<Void>> unanswered = new ConcurrentHashMap<>();
     private final Member self;
     private final ControlPart control;
     private final Map<String, Action> actions;
@@ -70,6 +76,12 @@ public final class OperatorEndpoints {
         routes.addForOperators("POST", "/v1/cluster/*", this::act);
     }
 
+    /** Completes once the commands that are under way have been answered, or have had their time. */
+    public CompletableFuture<Void> whenAnswered() {
+        return CompletableFuture.allOf(unanswered.values().toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
     /** A node serves while it holds its lease, which the store renews if the controller has no quorum. One that is cut off
      * does too, but most of its requests fail. */
     private void health(Exchange exchange) {
@@ -99,7 +111,14 @@ public final class OperatorEndpoints {
         if (action.canLoseRows() && !arguments.flag("confirm")) {
             throw Arguments.invalid(action.risk() + " Confirm to go ahead.");
         }
-        action.run().apply(arguments, arguments.deadline()).join();
-        Json.send(exchange, 200, Json.object().put("done", true).put("risk", action.risk()));
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        unanswered.put(exchange, answered);
+        try {
+            action.run().apply(arguments, arguments.deadline()).join();
+            Json.send(exchange, 200, Json.object().put("done", true).put("risk", action.risk()));
+        } finally {
+            unanswered.remove(exchange);
+            answered.complete(null);
+        }
     }
 }
