@@ -1,5 +1,8 @@
 package io.tidewater.server.observe;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Watermarks;
@@ -16,7 +19,6 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -100,14 +102,11 @@ public final class ClusterTables {
     private Stream<List<@Nullable Object>> nodes(Deadline deadline) {
         Map<String, NodeReports.Report> byNode = deadline.await(reports.all());
         ClusterState state = cluster.state();
-        Map<String, Long> leaders = new HashMap<>();
-        Map<String, Long> replicas = new HashMap<>();
-        state.tables().values().stream()
+        List<Assignment> assignments = state.tables().values().stream()
                 .flatMap(table -> table.assignments().stream())
-                .forEach(assignment -> {
-                    leaders.merge(assignment.leader(), 1L, Long::sum);
-                    assignment.replicas().forEach(replica -> replicas.merge(replica, 1L, Long::sum));
-                });
+                .toList();
+        Map<String, Long> leaders = assignments.stream().collect(groupingBy(Assignment::leader, counting()));
+        Map<String, Long> replicas = replicasByNode(assignments);
         return state.members().values().stream()
                 .sorted(Comparator.comparing(Member::id))
                 .map(member -> {
@@ -134,6 +133,15 @@ public final class ClusterTables {
                             values.get(NodeReports.CPU_SECONDS),
                             whole(values.get(NodeReports.RESIDENT_BYTES)));
                 });
+    }
+
+    /** A replica that is moving away is needed until the new set is active, and an operator stops a node that has none. */
+    static Map<String, Long> replicasByNode(List<Assignment> assignments) {
+        return assignments.stream()
+                .flatMap(assignment -> Stream.concat(
+                                assignment.replicas().stream(), assignment.activeReplicas().stream())
+                        .distinct())
+                .collect(groupingBy(nodeId -> nodeId, counting()));
     }
 
     private static Stream<List<@Nullable Object>> partitions(TablePlacement table) {
