@@ -40,7 +40,8 @@ public record Literals(String sql, List<@Nullable Object> params) {
                     return unchanged;
                 }
                 value = first == '"' ? null : sql.substring(at + 1, end - 1).replace("''", "'");
-            } else if (isWordPart(first) || (first == '-' && valueMayCome && isDigit(second))) {
+            } else if (isWordPart(first)
+                    || (first == '-' && valueMayCome && isDigit(second) && !endsOperator(sql, at))) {
                 while (end < sql.length() && isWordPart(sql.charAt(end))) {
                     end++;
                 }
@@ -61,7 +62,9 @@ public record Literals(String sql, List<@Nullable Object> params) {
                 precedesValue = first == '=' || first == '<' || first == '>' || first == '(' || first == ',';
             }
             boolean isTyped = typeStart >= 0 && value instanceof String;
-            if (inWhere && value != null && (valueMayCome || isTyped)) {
+            // A cast comes before a sign, so -1::TEXT is no cast of -1.
+            boolean isSplit = first == '-' && hasSuffix(sql, end);
+            if (inWhere && value != null && (valueMayCome || isTyped) && !isSplit) {
                 params.add(value);
                 shape.append(sql, copied, isTyped ? typeStart : at).append('$').append(params.size());
                 if (isTyped) {
@@ -76,6 +79,20 @@ public record Literals(String sql, List<@Nullable Object> params) {
         return copied == 0
                 ? unchanged
                 : new Literals(shape.append(sql, copied, sql.length()).toString(), params);
+    }
+
+    /** Whether the minus here belongs to the symbols before it, as in {@code !=-}. */
+    private static boolean endsOperator(String sql, int minus) {
+        return minus >= 2 && "~!@#%^&|`".indexOf(sql.charAt(minus - 2)) >= 0;
+    }
+
+    /** Whether a cast, a subscript or a field comes next. */
+    private static boolean hasSuffix(String sql, int start) {
+        int at = start;
+        while (at < sql.length() && sql.charAt(at) <= ' ') {
+            at++;
+        }
+        return at < sql.length() && ":[.".indexOf(sql.charAt(at)) >= 0;
     }
 
     private static int endOfQuoted(String sql, int start) {

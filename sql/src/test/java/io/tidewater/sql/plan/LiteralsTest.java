@@ -28,6 +28,9 @@ class LiteralsTest {
                 "k = 1 AND j = $1",
                 "k = 1 AND j = ?",
                 "k = 'open",
+                "k = -1::BOOLEAN",
+                "atan2(-0 ::DOUBLE, x) < y",
+                "k !=-5",
                 "k = 1e3",
                 "k = 1_000",
                 "k = 12345678901234567890"
