@@ -230,3 +230,14 @@ SELECT id FROM (SELECT * FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
 SELECT id FROM (SELECT * FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01') ORDER BY w, m DESC, id LIMIT 50
 SELECT id FROM edges ORDER BY s DESC, big, id LIMIT 40
 SELECT count(*) FROM edges WHERE s IN ('', 'a ', '😀', 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaab')
+
+-- One value has no spread, whatever it is.
+SELECT id, var_pop(x), stddev_pop(x), var_samp(x), stddev_pop(r) FROM edges GROUP BY id
+SELECT id // 2, var_pop(x), stddev_samp(x) FROM edges GROUP BY 1
+
+-- A comparison that casts its column must not meet the rows that the query keeps from it.
+SELECT count(*) FROM (SELECT s FROM edges GROUP BY s HAVING bool_and(s ~ '[0-9]+')) WHERE s = 10
+SELECT count(*) FROM (SELECT w FROM edges GROUP BY w HAVING max(abs(w)) < 2) WHERE w > -0.12345
+SELECT count(*) FROM (SELECT big FROM edges GROUP BY big HAVING max(big::HUGEINT * big) < 2) WHERE big < 0.12345678901234567890123
+SELECT count(*) FROM (SELECT s FROM edges) WHERE s ~ '[0-9]+' AND s = 10
+WITH numbers AS (SELECT s, n FROM edges GROUP BY s, n HAVING bool_and(s ~ '[0-9]+')) SELECT count(*) FROM numbers WHERE s = n

@@ -148,8 +148,9 @@ final class AggregateRules {
         Moments parts =
                 moments.computeIfAbsent(over("var_pop", Cast.of(call.argument(0), "DOUBLE"), call), this::moments);
         Expr degrees = Call.of("-", parts.count(), Literal.of(lostDegrees));
-        return Operator.CASE.of(
-                Operator.GREATER.of(degrees, ZERO), Call.of("/", parts.squares(), degrees), Literal.NULL);
+        // One value has no spread, even if it is a NaN or an infinity, whose distance from itself is NaN.
+        Expr squares = Operator.CASE.of(Operator.EQUAL.of(parts.count(), Literal.of(1)), ZERO, parts.squares());
+        return Operator.CASE.of(Operator.GREATER.of(degrees, ZERO), Call.of("/", squares, degrees), Literal.NULL);
     }
 
     /**

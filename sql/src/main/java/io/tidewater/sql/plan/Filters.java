@@ -111,7 +111,7 @@ final class Filters {
             Expr part = Exprs.allOf(Exprs.conjuncts(alternative).stream()
                     .flatMap(conjunct -> own(conjunct, table, scope).stream())
                     // Taken out of its guard, a cast or a division could fail on a row that the query never tries.
-                    .filter(Filters::cannotFail)
+                    .filter(conjunct -> Comparisons.cannotFail(conjunct, scope))
                     .toList());
             if (part == null) {
                 return Optional.empty();
@@ -119,12 +119,5 @@ final class Filters {
             alternatives.add(part);
         }
         return Optional.of(new Expr.Operation(Operator.OR, alternatives));
-    }
-
-    /** Whether it only compares columns and constants. */
-    static boolean cannotFail(Expr condition) {
-        return condition instanceof Expr.Operation
-                && condition.children().stream()
-                        .allMatch(operand -> operand instanceof Expr.Name || Conditions.isConstant(operand));
     }
 }

@@ -64,15 +64,31 @@ final class InnerFilters {
                 && treatsRowsAlone(query, inner)) {
             Scope scope = new Scope(List.of(inner.from()), sources);
             List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(inner.where()));
-            Exprs.conjuncts(outer.where()).stream()
-                    .filter(Filters::cannotFail)
-                    .flatMap(condition ->
-                            Scope.substitute(condition, name -> origin(name, alias, inner, scope)).stream())
-                    .filter(condition -> !Conditions.isConstant(condition))
-                    .forEach(conditions::add);
+            boolean isGuarded = dropsRowsLater(inner, scope);
+            for (Expr written : Exprs.conjuncts(outer.where())) {
+                Optional<Expr> copy = Optional.of(written)
+                        .filter(Comparisons::isSimple)
+                        .flatMap(condition -> Scope.substitute(condition, name -> origin(name, alias, inner, scope)))
+                        .filter(condition -> !Conditions.isConstant(condition));
+                if (copy.isPresent() && (!isGuarded || Comparisons.cannotFail(copy.get(), scope))) {
+                    conditions.add(copy.get());
+                } else {
+                    isGuarded = true;
+                }
+            }
             return query.withBody(inner.withWhere(Exprs.allOf(conditions)));
         }
         return query;
+    }
+
+    /** Whether a condition that is added to its WHERE could meet rows that it does not give. */
+    private static boolean dropsRowsLater(Select select, Scope scope) {
+        return !(select.from() instanceof Relation.Table)
+                || select.having() != null
+                || select.qualify() != null
+                || !Exprs.conjuncts(select.where()).stream()
+                        .allMatch(condition -> Functions.isPerRow(condition)
+                                && scope.resolveAll(condition).isPresent());
     }
 
     private static boolean isJustASubquery(Query.Cte cte, Query block) {

@@ -1,11 +1,13 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,6 +94,16 @@ final class Scope {
                 ? leftmostWins() && relations.size() == 1 && mergesAll(relations.getFirst(), name)
                 : candidates.size() == 1;
         return isSure ? Optional.of(candidates.getFirst()) : Optional.empty();
+    }
+
+    /** The type of a column that {@link #resolve} gave, if it is one that tables store. */
+    Optional<ColumnType> typeOf(Expr.Name resolved) {
+        return members.stream()
+                .filter(table -> table.alias().name().equals(resolved.path().getFirst()))
+                .flatMap(table -> source(table).columns().stream())
+                .filter(column -> column.name().equals(resolved.path().getLast()))
+                .findFirst()
+                .flatMap(column -> TypeNames.stored(column.sqlType()));
     }
 
     /** Whether any table has the column, be that in doubt or not. */
