@@ -21,3 +21,8 @@ parquet.write_table(
 )
 readings.attrs = {"fill_value": float("nan"), "least": float("-inf")}
 readings.to_parquet("attributes.parquet")
+parquet.write_table(pyarrow.table({"kw": [1], "kW": [2]}), "namesakes.parquet")
+parquet.write_table(pyarrow.table({"power": [[{"kw": 1, "kW": 2}]]}), "nested-namesakes.parquet")
+# What partition_cols=["took"] writes into the folder took=3600.
+jobs = pandas.DataFrame({"took": pandas.to_timedelta([1], unit="h"), "wh": [5]})
+parquet.write_table(pyarrow.Table.from_pandas(jobs).drop_columns("took"), "part-by-duration.parquet")

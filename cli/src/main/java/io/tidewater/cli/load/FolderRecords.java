@@ -30,7 +30,7 @@ final class FolderRecords implements Records {
     private @Nullable Row first;
 
     /** {@code file} is closed with this. */
-    FolderRecords(Records file, List<String> folders, @Nullable Schema schema) throws IOException {
+    FolderRecords(Records file, List<String> folders, LoadOptions options, @Nullable Schema schema) throws IOException {
         this.file = file;
         first = file.next();
         for (String folder : folders) {
@@ -40,6 +40,10 @@ final class FolderRecords implements Records {
             if (file.names().stream().noneMatch(isMeant)
                     && (schema == null
                             || schema.columns().stream().map(Column::name).anyMatch(isMeant))) {
+                // Other writers spell the unit out.
+                if (file.wasDuration(name) && value.matches("-?\\d+") && !options.skips(name)) {
+                    throw FrameMetadata.lostUnit("its folder " + folder, name);
+                }
                 folderNames.add(name);
                 folderValues.add(value.equals(NULL) ? null : unescape(value));
             }

@@ -30,12 +30,7 @@ final class FrameMetadata {
 
     /** From the value of the key {@code pandas}. */
     static Optional<RangeIndex> rangeIndex(byte[] pandas) throws IOException {
-        // Python writes NaN and Infinity as they are.
-        JsonNode metadata = Http.JSON
-                .reader()
-                .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                .readTree(new ByteArrayInputStream(pandas));
-        for (JsonNode index : metadata.path("index_columns")) {
+        for (JsonNode index : parse(pandas).path("index_columns")) {
             if (index.path("kind").asText().equals("range") && index.hasNonNull("name")) {
                 return Optional.of(new RangeIndex(
                         index.path("name").asText(),
@@ -45,6 +40,30 @@ final class FrameMetadata {
             }
         }
         return Optional.empty();
+    }
+
+    /** The frame's columns of durations, also those that became folders. From the value of the key {@code pandas}. */
+    static List<String> durations(byte[] pandas) throws IOException {
+        return parse(pandas)
+                .path("columns")
+                .valueStream()
+                .filter(column -> column.path("numpy_type").asText().matches("(timedelta64|duration)\\[.*"))
+                .map(column -> column.path("field_name").asText())
+                .toList();
+    }
+
+    private static JsonNode parse(byte[] pandas) throws IOException {
+        // Python writes NaN and Infinity as they are.
+        return Http.JSON
+                .reader()
+                .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .readTree(new ByteArrayInputStream(pandas));
+    }
+
+    static IOException lostUnit(String place, String column) {
+        return new IOException(
+                "%s, column %s: a period or duration would lose its unit; write it as text, a date or a number, or leave it out with --skip"
+                        .formatted(place, column));
     }
 
     /**

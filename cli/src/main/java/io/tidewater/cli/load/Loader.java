@@ -106,6 +106,8 @@ public final class Loader {
                     ? "; an earlier run had loaded %,d".formatted(skipped)
                     : "; an earlier release had loaded the rest, as its options read it";
             out.printf("%s: loaded %,d rows%s%n", file, findings.rowCount() - skipped, skipped == 0 ? "" : earlier);
+            survey.cutTimes(findings)
+                    .forEach(column -> out.printf("%s: column %s: times were cut to the microsecond%n", file, column));
             records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));
         } catch (UncheckedIOException e) {
             throw e.getCause();

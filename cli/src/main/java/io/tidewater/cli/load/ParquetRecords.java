@@ -18,16 +18,25 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
 final class ParquetRecords implements Records {
     private static final int MAX_DECIMAL_DIGITS = 38;
+
+    /** DuckDB spells a decimal of this type as {@code .5}, which is no JSON. */
+    private static final Pattern FRACTION_TYPE = Pattern.compile("DECIMAL\\((\\d+), ?\\1\\)");
+
+    private static final Pattern STRING_OR_BARE_POINT = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|(?<!\\d)\\.");
 
     private final Path file;
     private final boolean unpacked;
@@ -35,6 +44,10 @@ final class ParquetRecords implements Records {
     private final ResultSet rows;
     private final List<String> names = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
+    /** The nested columns that hold a {@link #FRACTION_TYPE}. */
+    private final BitSet lacksZeros = new BitSet();
+
+    private final List<String> durations = new ArrayList<>();
     /** If there is one, it is the last column. */
     private FrameMetadata.@Nullable RangeIndex rangeIndex;
 
@@ -67,13 +80,16 @@ final class ParquetRecords implements Records {
             try (ResultSet none = select("*", " LIMIT 0")) {
                 ResultSetMetaData columns = none.getMetaData();
                 for (int column = 1; column <= columns.getColumnCount(); column++) {
-                    names.add(columns.getColumnName(column));
                     types.add(typeOf(columns, column));
-                    texts.add(asText(columns.getColumnTypeName(column)).formatted(Identifiers.quote(names.getLast())));
+                    String sqlType = columns.getColumnTypeName(column);
+                    texts.add(asText(sqlType).formatted(Identifiers.quote(columns.getColumnName(column))));
+                    lacksZeros.set(
+                            column - 1,
+                            isNested(sqlType) && FRACTION_TYPE.matcher(sqlType).find());
                 }
             }
             try {
-                refuseWideDecimals(options);
+                names.addAll(readSchema(options));
                 readFrameMetadata(options, schema);
                 verifyPages();
             } catch (IOException e) {
@@ -90,22 +106,37 @@ final class ParquetRecords implements Records {
         return query("SELECT " + columns + " FROM read_parquet(?, hive_partitioning = false)" + limit);
     }
 
-    /** DuckDB would hand over such a decimal as a DOUBLE, without a word. */
-    private void refuseWideDecimals(LoadOptions options) throws SQLException, IOException {
-        try (ResultSet fields = query("SELECT name, num_children, precision FROM parquet_schema(?) OFFSET 1")) {
-            String column = "";
-            for (long fieldsLeft = 0; fields.next(); fieldsLeft += fields.getLong(2) - 1) {
-                if (fieldsLeft == 0) {
-                    column = fields.getString(1);
-                    fieldsLeft = 1;
-                }
-                int digits = fields.getInt(3);
-                if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
-                    throw new IOException(
-                            "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
-                                    .formatted(column, digits, MAX_DECIMAL_DIGITS));
-                }
+    /** The columns' own names. DuckDB would rename one that differs from another only in letter case. */
+    private List<String> readSchema(LoadOptions options) throws SQLException, IOException {
+        List<String> columns = new ArrayList<>();
+        try (ResultSet fields = query("SELECT name, num_children, precision FROM parquet_schema(?)")) {
+            fields.next();
+            for (long left = fields.getLong(2); left > 0 && fields.next(); left--) {
+                columns.add(fields.getString(1));
+                checkField(fields, columns.getLast(), options);
             }
+        }
+        return columns;
+    }
+
+    /** Reads past the current field's own fields, and refuses what DuckDB would change without a word. */
+    private static void checkField(ResultSet fields, String column, LoadOptions options)
+            throws SQLException, IOException {
+        int digits = fields.getInt(3);
+        if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
+            throw new IOException(
+                    "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
+                            .formatted(column, digits, MAX_DECIMAL_DIGITS));
+        }
+        Set<String> seen = new HashSet<>();
+        for (long left = fields.getLong(2); left > 0 && fields.next(); left--) {
+            String name = fields.getString(1);
+            if (!seen.add(Identifiers.fold(name)) && !options.skips(column)) {
+                throw new IOException(
+                        "its schema, column %s: two fields are named %s, whatever the letter case; rename one, or leave the column out with --skip"
+                                .formatted(column, name));
+            }
+            checkField(fields, column, options);
         }
     }
 
@@ -113,13 +144,12 @@ final class ParquetRecords implements Records {
         for (byte[] arrow : metadata("ARROW:schema")) {
             for (String column : FrameMetadata.countsOfUnits(arrow)) {
                 if (!options.skips(column)) {
-                    throw new IOException(
-                            "its schema, column %s: a period or duration would lose its unit; write it as text, a date or a number, or leave it out with --skip"
-                                    .formatted(column));
+                    throw FrameMetadata.lostUnit(headerPlace(), column);
                 }
             }
         }
         for (byte[] pandas : metadata("pandas")) {
+            durations.addAll(FrameMetadata.durations(pandas));
             Optional<FrameMetadata.RangeIndex> index = FrameMetadata.rangeIndex(pandas);
             if (index.isPresent() && !options.skips(index.get().name())) {
                 addIndex(index.get(), schema);
@@ -180,8 +210,21 @@ final class ParquetRecords implements Records {
         return statement.executeQuery();
     }
 
+    private static boolean isNested(String sqlType) {
+        return sqlType.matches("(?s)(STRUCT|MAP).*|.*]");
+    }
+
+    private @Nullable String valueAt(int index) throws SQLException {
+        String text = rows.getString(index + 1);
+        return text != null && lacksZeros.get(index)
+                ? STRING_OR_BARE_POINT
+                        .matcher(text)
+                        .replaceAll(found -> found.group().equals(".") ? "0." : "$0")
+                : text;
+    }
+
     private static String asText(String sqlType) {
-        if (sqlType.matches("(STRUCT|MAP).*|.*]")) {
+        if (isNested(sqlType)) {
             return "to_json(%s)::TEXT";
         }
         return sqlType.equals("BLOB") ? "to_base64(%s)" : "%s::TEXT";
@@ -216,7 +259,7 @@ final class ParquetRecords implements Records {
             for (int index = 0; index < values.length; index++) {
                 values[index] = rangeIndex != null && index == values.length - 1
                         ? Long.toString(rangeIndex.start() + rowNumber * rangeIndex.step())
-                        : rows.getString(index + 1);
+                        : valueAt(index);
             }
             return new Row(Arrays.asList(values), this::form, "row", ++rowNumber);
         } catch (SQLException e) {
@@ -237,6 +280,11 @@ final class ParquetRecords implements Records {
     @Override
     public Optional<ColumnType> declaredType(int index) {
         return Optional.of(types.get(index));
+    }
+
+    @Override
+    public boolean wasDuration(String column) {
+        return durations.contains(column);
     }
 
     @Override

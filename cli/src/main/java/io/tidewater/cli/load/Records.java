@@ -49,7 +49,7 @@ interface Records extends AutoCloseable {
                         : new CsvRecords(file, options, schema);
         List<String> folders = FolderRecords.foldersOf(file);
         try {
-            return folders.isEmpty() ? own : new FolderRecords(own, folders, schema);
+            return folders.isEmpty() ? own : new FolderRecords(own, folders, options, schema);
         } catch (IOException e) {
             own.close();
             throw e;
@@ -79,6 +79,11 @@ interface Records extends AutoCloseable {
     /** The type that the file declares for a column, if it does. */
     default Optional<ColumnType> declaredType(int index) {
         return Optional.empty();
+    }
+
+    /** Whether the file says that a column, which it need not hold itself, was one of durations. */
+    default boolean wasDuration(String column) {
+        return false;
     }
 
     /** Whether the file comes from where a comma is usually the decimal mark. */

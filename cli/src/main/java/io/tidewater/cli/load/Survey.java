@@ -95,6 +95,15 @@ final class Survey {
         return new Findings(readings(others), rowCount);
     }
 
+    /** The columns that, read so, lose digits below the microsecond. */
+    List<String> cutTimes(Findings findings) {
+        return findings.readings().stream()
+                .filter(reading -> sources.get(reading.index()).trials().stream()
+                        .anyMatch(trial -> trial.type.equals(reading.type()) && trial.cutsTimes()))
+                .map(Reading::name)
+                .toList();
+    }
+
     /** Whether a column of a type that another file declares would hold this one's values unchanged, or else refuse them. */
     private boolean isKeptBy(String column, ColumnType type) {
         return allows(column, type)

@@ -36,6 +36,8 @@ final class Trial {
     private static final Pattern DOTTED = Pattern.compile("\\s*\\d\\d?\\. ?\\d\\d?\\..*");
     private static final Pattern ZONED = Pattern.compile(".*T.*[-+Z].*");
 
+    private static final Pattern BELOW_MICROS = Pattern.compile("[.,]\\d{6}0*[1-9]");
+
     /** A field, and where it is. */
     record Example(String place, String text, long row) {}
 
@@ -86,6 +88,7 @@ final class Trial {
 
     private final List<Doubt> doubts;
     private boolean hasValues;
+    private boolean cutsTimes;
 
     /** A trial that is {@code guessing} the type of a new column refuses whatever that type would change or lose. */
     Trial(ColumnType type, boolean guessing) {
@@ -143,6 +146,7 @@ final class Trial {
         if (!form.isLiteral()) {
             doubts.forEach(doubt -> doubt.see(field, row));
         }
+        cutsTimes = cutsTimes || (isTime() && BELOW_MICROS.matcher(field).find());
         String earlier = null;
         for (Convention convention : conventions) {
             String standard = misspelled.contains(convention) ? null : standard(field, form, type, convention);
@@ -175,6 +179,7 @@ final class Trial {
             return;
         }
         hasValues |= later.hasValues;
+        cutsTimes |= later.cutsTimes;
         misspelled.addAll(later.misspelled);
         later.failures.forEach(failures::putIfAbsent);
         disputed = disputed == null ? later.disputed : disputed;
@@ -182,6 +187,15 @@ final class Trial {
         for (int index = 0; index < doubts.size(); index++) {
             doubts.get(index).append(later.doubts.get(index));
         }
+    }
+
+    private boolean isTime() {
+        return type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
+    }
+
+    /** Whether some time is finer than the microseconds that the type keeps. */
+    boolean cutsTimes() {
+        return cutsTimes;
     }
 
     private boolean isNumber() {

@@ -162,6 +162,34 @@ class FaithfulLoadTest {
     }
 
     @Test
+    void parquetNamesThatDifferOnlyInCaseAreNotChanged() throws IOException {
+        Path columns = sample("namesakes");
+
+        assertThatThrownBy(() -> load(columns, null, null)).hasMessageContaining("two columns are named kW");
+        assertThatThrownBy(() -> load(columns, "kw INT, kw_1 INT", null)).hasMessageContaining("kw is given twice");
+        assertThatThrownBy(() -> load(sample("nested-namesakes"), null, null))
+                .hasMessageContaining("column power: two fields are named kW");
+    }
+
+    @Test
+    void aNestedDecimalWithoutWholeDigitsIsJson() throws Exception {
+        Path file = parquet("SELECT {'a': [0.5, -0.25]::DECIMAL(24,24)[], 'b': '$0\\\" .5\\', 'c': 1.5} AS n");
+
+        assertThat(load(file, null, null))
+                .isEqualTo("{\"a\":[0.5%s,-0.25%s],\"b\":\"$0\\\\\\\" .5\\\\\",\"c\":1.5}"
+                        .formatted("0".repeat(23), "0".repeat(22)));
+    }
+
+    @Test
+    void aFolderThatCountsADurationIsRefused() throws IOException {
+        Path folder = Files.createDirectory(directory.resolve("took=3600"));
+        Path file = Files.move(sample("part-by-duration"), folder.resolve("part.parquet"));
+
+        assertThatThrownBy(() -> load(file, null, null)).hasMessageContaining("column took: a period or duration");
+        assertThat(load(file, "wh INT", null)).isEqualTo("5");
+    }
+
+    @Test
     void anIndexThatPandasKeepsInTheMetadataIsAColumn() throws IOException {
         Path file = sample("range-index");
 

@@ -169,6 +169,26 @@ class LoadTest {
         assertThat(cluster.command("load", "moved", inFolder("run=2")).out()).contains("loaded 0 rows");
     }
 
+    @Test
+    void aLoadNamesTheColumnsWhoseNanosecondsItCuts() throws IOException, SQLException {
+        Path parquet = files.resolve("fine.parquet");
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT TIMESTAMP_NS '2027-01-05 10:00:00.123456001' AS fine,
+                      TIMESTAMP_NS '2027-01-05 10:00:00.123456' AS whole) TO '%s'""".formatted(parquet));
+        }
+        Path csv = Files.writeString(
+                files.resolve("fine.csv"), "fine,whole\n2027-01-05 10:00:00.1234567,2027-01-05 10:00:00.123456000\n");
+
+        for (Path file : List.of(parquet, csv)) {
+            assertThat(cluster.command("load", "fine", file.toString(), "--create")
+                            .out())
+                    .contains("column fine: times were cut to the microsecond")
+                    .doesNotContain("column whole");
+        }
+    }
+
     private String inFolder(String folder) throws IOException {
         return Files.writeString(Files.createDirectory(files.resolve(folder)).resolve("part.csv"), "id\n7\n")
                 .toString();
