@@ -12,8 +12,8 @@ also answered in that member's name: its log took the leaders' pings for the oth
 **Fix.** The greeting of each connection names the receiver and the sender's cluster, and one check covers every request. Only the store's proof and registration cross clusters.
 
 An ID alone was not enough. A trial on a plain copy of the store has the same one, and empty voters on an empty store have none, so they took the old cluster's state.
-A voter therefore goes by a later incarnation only once its own store's record has it. Refusing all nodes that know no ID was rejected: they learn it from the controller, at a first start and after an upgrade from 0.2.0.
+A voter therefore goes by a later incarnation only once its own store's record has it, and the controller takes no command from a node of a later one. Refusing all nodes that know no ID was rejected: they learn it from the controller, at a first start and after an upgrade from 0.2.0.
 
 **Cost.** The nodes' protocol has a new version. A voter whose disk is from before a restore waits for the store before it puts that aside, and after their restart the other voters wait for it.
 
-**Test.** `StrangersTest`, and in `IdentityTest` the two `votersThatComeBackOneByOne...` and `emptyVotersOnAnEmptyStore...`.
+**Test.** `StrangersTest`, `OperatorsWordTest`, and in `IdentityTest` the two `votersThatComeBackOneByOne...` and `emptyVotersOnAnEmptyStore...`.

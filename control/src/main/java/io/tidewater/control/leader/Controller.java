@@ -173,6 +173,12 @@ public final class Controller {
             }
             return CompletableFuture.completedFuture(answer);
         }
+        // The sender may have gone on in a copy of the store, and so mean another cluster with this ID.
+        if (request.incarnation() > state.incarnation()) {
+            return CompletableFuture.completedFuture(
+                    Answer.waiting("a controller of incarnation %d, while this one is of %d"
+                            .formatted(request.incarnation(), state.incarnation())));
+        }
         planWanted = true;
         return requests.add(request, nowMillis);
     }

@@ -211,7 +211,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private CompletableFuture<Void> request(Command command, Deadline deadline, BooleanSupplier stopped) {
         return CompletableFuture.runAsync(
                 () -> {
-                    long version = voters.request(command, published.version(), deadline, stopped);
+                    long version = voters.request(command, published, deadline, stopped);
                     if (!await(() -> published.version() >= version, deadline)) {
                         throw Problem.of(
                                         ErrorCode.UNAVAILABLE,
@@ -231,7 +231,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return CompletableFuture.runAsync(
                 () -> voters.request(
                         new Command.DiscardLogs(),
-                        published.version(),
+                        published,
                         deadline,
                         () -> closed,
                         answer -> answer.verdict() == Answer.Verdict.RESTORING && replaced.isDone()),

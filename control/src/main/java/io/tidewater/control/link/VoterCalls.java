@@ -3,6 +3,7 @@ package io.tidewater.control.link;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -65,22 +66,22 @@ final class VoterCalls {
                 });
     }
 
-    /** Blocks, and returns the version of a state that shows the command's effect. This node knows {@code knownVersion}. */
-    long request(Command command, long knownVersion, Deadline deadline, BooleanSupplier stopped) {
-        return request(command, knownVersion, deadline, stopped, _ -> false);
+    /** Blocks, and returns the version of a state that shows the command's effect. This node has the {@code known} state. */
+    long request(Command command, ControlState known, Deadline deadline, BooleanSupplier stopped) {
+        return request(command, known, deadline, stopped, _ -> false);
     }
 
     /** The same, but it also returns at an answer that is not final and {@code suffices}. */
     long request(
             Command command,
-            long knownVersion,
+            ControlState known,
             Deadline deadline,
             BooleanSupplier stopped,
             Predicate<Answer> suffices) {
         ControlProtocol.Request request =
-                new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command);
+                new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command, known.incarnation());
 
-        Attempts attempts = new Attempts(knownVersion);
+        Attempts attempts = new Attempts(known.version());
         String waitingFor = "the controller to answer";
         while (!deadline.hasPassed() && !stopped.getAsBoolean()) {
             Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis(), attempts::noteFailure)

@@ -61,7 +61,12 @@ public final class ControlProtocol {
     /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
     public record Registration(Member member, long logIncarnation, Identity identity) {}
 
-    public record Request(long id, Command command) {}
+    /** {@code incarnation} is that of the sender's state, or 0 if it has none. */
+    public record Request(long id, Command command, long incarnation) {
+        public Request(long id, Command command) {
+            this(id, command, 0);
+        }
+    }
 
     /**
      * @param changes encoded, oldest first. The leader sends none until it knows the node's version

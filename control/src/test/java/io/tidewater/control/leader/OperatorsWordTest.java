@@ -26,4 +26,21 @@ class OperatorsWordTest {
                 .isZero();
         assertThat(controller.waitingFor()).isEqualTo("an operator");
     }
+
+    /** Such a node is left from a trial on a copy of the store, which has the cluster's ID and its tables. */
+    @Test
+    void aCommandThroughANodeOfALaterIncarnationIsNotTaken() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        cluster.settle();
+
+        cluster.send(new ControlProtocol.Request(
+                1, new Command.Drain("n3", true), cluster.state().incarnation() + 1));
+        cluster.run(1_000);
+        assertThat(cluster.state().ledger().draining()).isEmpty();
+
+        cluster.send(new ControlProtocol.Request(
+                2, new Command.Drain("n3", true), cluster.state().incarnation()));
+        cluster.run(1_000);
+        assertThat(cluster.state().ledger().draining()).containsExactly("n3");
+    }
 }
