@@ -258,16 +258,26 @@ class IdentityTest extends ClusterFixture {
 
     /** Nothing that they acknowledge there could become durable. An outage is no sign that the store is theirs again. */
     @Test
-    void nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack() {
+    void nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack() throws IOException {
         startWithTable();
         byte[] own = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
-        await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
-        nodes.store.setDown(true);
 
-        Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
-        await("earlier leases have run out", end::hasPassed);
-        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
+        // A leader that is elected during the outage has seen no record, so it serves. The scene needs one term.
+        Deadline patience = Deadline.afterMillis(120_000);
+        List<String> ballots;
+        List<String> serving;
+        do {
+            nodes.store.setDown(false);
+            ballots = nodes.ballots();
+            await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
+            nodes.store.setDown(true);
+            Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
+            await("earlier leases have run out", end::hasPassed);
+            serving =
+                    VOTERS.stream().filter(id -> nodes.cluster(id).holdsLease()).toList();
+        } while (!nodes.ballots().equals(ballots) && !patience.hasPassed());
+        assertThat(serving).isEmpty();
 
         nodes.store.setDown(false);
         nodes.store.put(RECORD, own, soon());

@@ -15,10 +15,12 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -166,6 +168,43 @@ final class TestCluster implements AutoCloseable {
         try (ExecutorService closing = Executors.newCachedThreadPool()) {
             victims.forEach(node -> closing.execute(node.part()::close));
         }
+    }
+
+    /**
+     * Leaves their disks without the snapshot that Ratis takes when it is closed. The sockets close first, so that nothing is
+     * committed between one disk's copy and the next.
+     */
+    void crashVoters() throws IOException {
+        List<ControlPart> parts = VOTERS.stream().map(this::takeAddressOf).toList();
+        try (ExecutorService closing = Executors.newCachedThreadPool()) {
+            VOTERS.forEach(id -> await(id + "'s files keep their names", () -> savesDiskInUse(id)));
+            parts.forEach(part -> closing.execute(part::close));
+        }
+        for (String id : VOTERS) {
+            putBackDisk(id);
+        }
+    }
+
+    private boolean savesDiskInUse(String id) {
+        try {
+            FileUtils.deleteFully(root.resolve(id + "-old"));
+            saveDisk(id);
+            return true;
+        } catch (IOException | UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    /** Each voter's term and vote, which only an election changes. */
+    List<String> ballots() throws IOException {
+        List<String> ballots = new ArrayList<>();
+        for (String id : VOTERS) {
+            try (Stream<Path> groups = Files.list(root.resolve(id).resolve("control"))) {
+                Path group = groups.filter(Files::isDirectory).findFirst().orElseThrow();
+                ballots.add(Files.readString(group.resolve("current/raft-meta")));
+            }
+        }
+        return ballots;
     }
 
     void wipe(String id) throws IOException {

@@ -252,14 +252,7 @@ class VoterDiskTest extends ClusterFixture {
     void aSegmentThatIsDamagedUnderTheLeaderKeepsNobodyOut() throws IOException {
         startWithTable();
         for (int term = 0; term < 3; term++) {
-            // As after a crash, since Ratis takes a snapshot when it is closed.
-            for (String voter : VOTERS) {
-                nodes.saveDisk(voter);
-            }
-            nodes.killAll();
-            for (String voter : VOTERS) {
-                nodes.putBackDisk(voter);
-            }
+            nodes.crashVoters();
             startWithoutNewSnapshots();
             nodes.current();
         }
