@@ -173,6 +173,17 @@ class DifferentialSqlTest {
         assertThat(String.join("", failures)).isEmpty();
     }
 
+    /** A known issue: DuckDB answers these, since its scan skips the rows or no group reaches the condition. */
+    @Test
+    void expectedFailureOfACastThatPlainDuckDbNeverReaches() throws SQLException {
+        for (String sql : List.of(
+                "SELECT count(*) FROM (SELECT s FROM edges JOIN (VALUES ('10'), ('9')) v(digits) ON digits = s) WHERE s = 10",
+                "SELECT count(*) FROM (SELECT k FROM edges GROUP BY k HAVING max(id) < 0) WHERE k = 'x'")) {
+            plain.query(sql);
+            assertThat(difference(GeneratedQuery.of(sql), true).orElseThrow()).contains("Could not convert string");
+        }
+    }
+
     private Optional<String> difference(GeneratedQuery query, boolean compareNames) throws SQLException {
         plain.execute("SET search_path = '%s'".formatted(query.usesHiddenColumns() ? "positioned,main" : "main"));
         Answer expected = null;
