@@ -9,6 +9,8 @@ import pyarrow
 import pytest
 
 from tidewater import Producer, TidewaterError
+from tidewater.bookmark import MAX_PIECES, Bookmark, Piece
+from tidewater.digest import Digest
 
 BATCH_ROWS = 4
 
@@ -171,3 +173,11 @@ def test_the_rows_of_a_finished_write_are_new_rows():
     partition.open().write(as_arrow(range(8)))
 
     assert partition.rows == [*range(8), *range(8)]
+
+
+def test_a_full_bookmark_of_long_writes_fits_and_keeps_every_piece():
+    pieces = tuple(Piece(10**6 + number, str(Digest().followed_by(as_dicts([number])))) for number in range(MAX_PIECES))
+    text = str(Bookmark(1000, 1000, pieces))
+
+    assert len(text) <= 512
+    assert Bookmark.parse(text, 1000).inherited == pieces
