@@ -2,6 +2,7 @@ package io.tidewater.derived;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Keeper;
 import io.tidewater.derived.build.Loan;
@@ -101,6 +102,10 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 Manifests.KNOWN,
                 (question, _) -> CompletableFuture.completedFuture(
                         require(question.stage()).manifests().answer(question)));
+        peers.serve(Manifests.EMPTIED, (stage, _) -> {
+            require(stage).refreshSoon();
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
         peers.serve(
                 Loan.ASK,
                 (inquiry, _) -> CompletableFuture.completedFuture(

@@ -14,10 +14,15 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.derived.search.IndexKind;
+import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Manifests;
+import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
@@ -398,6 +403,29 @@ class DerivedLifecycleTest {
             assertThat(Readings.search(cluster, "n2", "oil", table.cut())).isEqualTo(expected);
             return table.queriedRows.get() == 0;
         });
+    }
+
+    @Test
+    void everyNodeMakesItsPiecesAgainWhenOneIsLostFromAnIdleTable() throws InterruptedException {
+        start(List.of(), List.of(INDEX));
+        write(6, 50);
+        cluster.awaitSaved(INDEX_PIECES);
+        // Many times as long as a node takes to hear that all is saved, after which it asks no more.
+        Thread.sleep(500);
+
+        StageId stage = new StageId(7, INDEX_PIECES);
+        Peers peers = cluster.node("n1").loopback().context().peers();
+        Manifest saved = peers.call("n3", Manifests.KNOWN, new Manifests.Question(stage, -1), 60_000)
+                .join()
+                .whole();
+        Edit lose = new Edit.Lose(saved.pieces().getFirst().key());
+        peers.call("n3", Manifests.COMMIT, new Manifests.Commit(stage, lose, saved.version()), 60_000)
+                .join();
+
+        cluster.awaitSavedUnprompted(INDEX_PIECES);
+        assertThat(Readings.search(cluster, "n2", "oil", table.cut()))
+                .isNotEmpty()
+                .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
     }
 
     @Test

@@ -110,6 +110,11 @@ final class StageCluster implements AutoCloseable {
 
     void awaitSaved(long... storageIds) {
         table.seal();
+        awaitSavedUnprompted(storageIds);
+    }
+
+    /** Without the new version of the table, which would wake every node. */
+    void awaitSavedUnprompted(long... storageIds) {
         for (long storageId : storageIds) {
             String key = "derived/7/%x/manifest".formatted(storageId);
             await(

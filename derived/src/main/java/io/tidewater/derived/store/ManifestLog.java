@@ -1,6 +1,7 @@
 package io.tidewater.derived.store;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,11 @@ public final class ManifestLog {
 
     synchronized long version() {
         return newest == null ? UNKNOWN : newest.version();
+    }
+
+    /** Empty if it knows no manifest. */
+    synchronized PositionRanges covered() {
+        return newest == null ? PositionRanges.EMPTY : PositionRanges.upTo(newest.boundary());
     }
 
     synchronized News since(long version) {

@@ -2,7 +2,9 @@ package io.tidewater.derived.store;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
@@ -40,6 +42,10 @@ public final class Manifests implements AutoCloseable {
     public static final Method<Question, ManifestLog.News> KNOWN = Method.of(
                     601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class)
             .withDetours();
+
+    /** From the committer, when the manifest has started from nothing. A node that took all rows for saved asks no more by itself. */
+    public static final Method<StageId, Empty> EMPTIED =
+            Method.of(604, "pieces lost", Method.Lane.BULK, StageId.class, Empty.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(Manifests.class);
     private static final long COMMIT_MILLIS = 20_000;
@@ -154,8 +160,13 @@ public final class Manifests implements AutoCloseable {
             try {
                 long knownVersion =
                         batch.stream().mapToLong(one -> one.commit.knownVersion).reduce(log.version(), Math::max);
-                committed.accept(log.learn(
-                        write(batch.stream().map(one -> one.commit.edit).toList(), knownVersion)));
+                PositionRanges before = log.covered();
+                Manifest after = log.learn(
+                        write(batch.stream().map(one -> one.commit.edit).toList(), knownVersion));
+                committed.accept(after);
+                if (!before.liesWithin(after.boundary())) {
+                    Owners.of(cluster.state(), Set.of(), self).running().forEach(node -> peers.send(node, EMPTIED, id));
+                }
                 batch.forEach(one -> one.outcome.complete(log.since(one.commit.knownVersion)));
             } catch (RuntimeException e) {
                 batch.forEach(one -> one.outcome.completeExceptionally(e));
