@@ -6,6 +6,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 |---|---|---|
 | Store | A store that is exchanged between a commit's look for its objects and its PUT of the pointer, for one with the very same pointer, can be given a name that it lacks. A deletion that is under way still lands too. No S3 request is known that closes either | Reading |
 | Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a folder or paused node of the one is not shut out of the other, and a cut with only the copy's rows can be read under the other's columns | Reading |
+| Store | The nodes' greeting names the cluster and no incarnation, so logs and reads of a plain copy's nodes are not told from the original's. A node that knows no cluster yet is refused by none | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
 | Controller | Only the last 128 replaced processes are remembered, and not one whose successor has the same address on a system that reports no place. A recovery takes the answer of whichever process is at a member's address | Reading |
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
@@ -18,6 +19,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
 | Controller | Only `caught_up` shows a broken link. A new leader of the controller believes a one-sided cut after 3 s, and starts the time to replacement again. A replaced node that restarts may get replicas back until it is replaced again. Two nodes that are cut from the same peers are not replaced | Reading |
 | Upkeep | `system.failures` does not name a silent upload. Any failure of retention holds up that table's merges, and one in erasing an expired table holds up purges | Reading |
+| Upkeep | Adding a dotted column to an upgraded table rewrites all its files from before 0.4.0, also those that never had it | Reading |
 | Disks | If over a third of the nodes lack room for a seal, nothing moves. Running queries and a merge's scratch files do not give way to a seal | Reading |
 | Links | Mirrors and trips take no detours. Over a broken link view reads and key lookups took up to 15 s, and none failed | Two runs |
 | Memory | With `query.long_concurrency` raised and the spill folder full, one of 16 paused cursors was refused with `OVERLOADED`. A task that goes on after a long pause fails with `UNAVAILABLE` if its rows have moved to files | Seen once; reading |
