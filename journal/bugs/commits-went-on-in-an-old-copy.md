@@ -22,9 +22,13 @@ the leaders' matching on an error's words. The collector checks the pointer firs
 
 Stopping every table when one has gone back was rejected, since one bad pointer would stop the cluster. Tables share no objects, so an operator can put back just those that are named.
 
-**Cost.** Each node writes another 24 bytes for each version with new records. A committer makes one small call to each run of each node, and waits up to 2 s for one that is silent and not yet counted as down.
+**Cost.** Each node writes another 24 bytes for each version with new records. A committer makes one small call to each run of each node, and waits for one that is silent and not yet counted as down.
 
-**What is left.** If every node that saw the lost commits is down or has lost that count, nothing in the cluster knows of them. On six processes: three were killed, the other three committed and were killed,
+That wait was 2 s at first, and ended at once if the call failed. A developer (a model) saw, while reading, that a witness which was busy, still starting or behind a broken link then went unheard.
+Now the writer asks again for as long as the controller counts the node as running. Waiting without end, as the sweeper does, would stop `durable` where only the controller reaches a node,
+so it gives up after 10 s, once for each run. Without the controller a dead node shows as running, so there the 2 s stay. The Iceberg catalog waits in the same way at each request.
+
+**What is left.** If every node that saw the lost commits is down, outlasts that wait or has lost that count, nothing in the cluster knows of them. On six processes: three were killed, the other three committed and were killed,
 the store went back, and the first three started and made rows `durable` in it.
 
 A fix was built and undone: a writer committed only once most replicas of every partition had given their count. That stopped the scene above. But with a sound store and two nodes of six killed, the two tables

@@ -15,8 +15,10 @@ import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +128,47 @@ class OldCopyTest {
         assertRefusedUntilPutRight();
     }
 
+    @Test
+    void aCommitterWaitsForASilentNodeThatTheControllerCountsAsRunning() throws IOException {
+        cluster.store.put(POINTER, old, deadline());
+        AtomicInteger waits = restartWithASilentWitness(true);
+        cluster.write(0, 7);
+        cluster.sealNow();
+
+        await("it waits or commits", () -> waits.get() > 3 || hasMovedFrom(old));
+        LoopbackNode.introduce(
+                cluster.nodes().stream().map(LakeCluster.Node::host).toList());
+
+        await("it is refused or committed", () -> refusesWrites(0) || hasMovedFrom(old));
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(old);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatNeverAnswersDoesNotStopCommits(boolean hearsController) throws IOException {
+        restartWithASilentWitness(hearsController);
+        cluster.write(0, 7);
+        cluster.sealNow();
+
+        await("the row is durable", () -> cluster.node(0).leader().backlogBytes(Tables.ID) == 0);
+    }
+
+    /** Only the other node knows how far the table had got. Returns how often the committer has asked whether to wait for it. */
+    private AtomicInteger restartWithASilentWitness(boolean hearsController) throws IOException {
+        cluster.kill(0);
+        cluster.kill(1);
+        Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        cluster.launch(0);
+        cluster.launch(1);
+        AtomicInteger waits = new AtomicInteger();
+        LakeCluster.Node committer = cluster.node(0);
+        committer.host().context().peers().locate("n1", "127.0.0.1:" + TestPorts.take(1));
+        committer.cluster().hearsController = () -> waits.incrementAndGet() > 0 && hearsController;
+        committer.leader().led.add(0);
+        cluster.publish();
+        return waits;
+    }
+
     /** The committer is held in doubt, so it finds nothing. */
     @Test
     void aNodeThatHasNotSeenTheLostRowsLendsNoVersionWithoutThem() throws IOException {
@@ -136,6 +179,7 @@ class OldCopyTest {
         cluster.launch(0);
         cluster.launch(1);
         cluster.node(0).cluster().doubtsStore = () -> true;
+        cluster.node(1).cluster().hearsController = () -> true;
         cluster.publish();
 
         assertThatThrownBy(() -> cluster.node(1).lake().lend(Tables.ID, deadline()))
@@ -196,6 +240,7 @@ class OldCopyTest {
         cluster.kill(0);
         cluster.store.put(POINTER, right, deadline());
         cluster.launch(0);
+        cluster.node(0).cluster().hearsController = () -> true;
         cluster.publish();
 
         await("it is refused or committed", () -> refusesWrites(0) || hasMovedFrom(right));
@@ -311,6 +356,7 @@ class OldCopyTest {
         for (int index = 0; index < 2; index++) {
             cluster.launch(index);
             cluster.node(index).leader().led.add(index);
+            cluster.node(index).cluster().hearsController = () -> true;
         }
         cluster.publish();
     }

@@ -186,6 +186,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     @Override
+    public boolean hearsController() {
+        return leader() != null;
+    }
+
+    @Override
     public boolean doubtsStore() {
         return doubtsStore.getAsBoolean();
     }

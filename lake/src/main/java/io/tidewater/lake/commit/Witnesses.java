@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Witnesses implements TableWriter.Testimony {
     private static final long TIMEOUT_MILLIS = 2_000;
+
+    /** Longer than the controller puts up with a silent node by default, so it only ends the wait for one that cannot be reached from here. */
+    private static final long VOUCHED_MILLIS = 10_000;
+
+    private static final long RETRY_MILLIS = 50;
     private static final long DOUBT_POLL_MILLIS = 10;
 
     record Question(long tableId, long incarnation) {}
@@ -42,7 +48,11 @@ public final class Witnesses implements TableWriter.Testimony {
             Codec.of(Seen.class),
             false);
 
-    private record Asked(long runId, CompletableFuture<?> answer) {}
+    private record Asked(long runId, CompletableFuture<?> answer, Deadline vouchedUntil) {
+        boolean isAwaited() {
+            return answer.state() != Future.State.SUCCESS && !vouchedUntil.hasPassed();
+        }
+    }
 
     private final Question question;
     private final NodeContext node;
@@ -76,6 +86,15 @@ public final class Witnesses implements TableWriter.Testimony {
             TableStore.requireTime(question.tableId(), deadline);
             Threads.backOff(DOUBT_POLL_MILLIS);
         }
+        while (askUnheard(deadline) && cluster.hearsController()) {
+            TableStore.requireTime(question.tableId(), deadline);
+            Threads.backOff(RETRY_MILLIS);
+        }
+        return new Seen(own.count(), 0).max(Objects.requireNonNull(most.get()));
+    }
+
+    /** Returns whether a running member that has not answered is still worth waiting for. */
+    private boolean askUnheard(Deadline deadline) {
         Map<String, Member> members = cluster.state().members();
         asked.keySet().retainAll(members.keySet());
         Map<String, Empty> unheard = new HashMap<>();
@@ -90,25 +109,31 @@ public final class Witnesses implements TableWriter.Testimony {
         if (!unheard.isEmpty()) {
             ask(unheard, members, deadline.atMostMillis(TIMEOUT_MILLIS));
         }
-        return new Seen(own.count(), 0).max(Objects.requireNonNull(most.get()));
+        return members.values().stream()
+                .filter(member -> member.state().isRunning())
+                .map(this::askedOf)
+                .anyMatch(call -> call != null && call.isAwaited());
     }
 
     /** A run is waited for only the first time, so one that cannot be reached does not slow every commit. */
     private void ask(Map<String, Empty> unheard, Map<String, Member> members, Deadline patience) {
+        Deadline vouchedUntil = Deadline.afterMillis(VOUCHED_MILLIS);
         node.peers()
                 .fanout()
                 .ask(SEEN, question, unheard, Deadline.afterMillis(TIMEOUT_MILLIS))
                 .forEach((id, call) -> {
                     Member member = Objects.requireNonNull(members.get(id));
-                    boolean isFirst = askedOf(member) == null;
+                    Asked earlier = askedOf(member);
                     CompletableFuture<?> answer = call.thenAccept(seen -> most.accumulateAndGet(seen, Seen::max));
-                    asked.put(id, new Asked(member.runId(), answer));
+                    asked.put(
+                            id,
+                            new Asked(member.runId(), answer, earlier == null ? vouchedUntil : earlier.vouchedUntil()));
                     try {
-                        if (isFirst) {
+                        if (earlier == null) {
                             patience.await(answer.copy());
                         }
                     } catch (TidewaterException _) {
-                        // It is asked again at the next commit.
+                        // It is asked again.
                     }
                 });
     }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** One node's view of the controller. Tests tell each node separately, so views can differ. */
 public final class FakeCluster implements Cluster {
     public volatile BooleanSupplier doubtsStore = () -> false;
+    public volatile BooleanSupplier hearsController = () -> false;
 
     private volatile ClusterState state = ClusterState.UNKNOWN;
     private volatile Consumer<ClusterState> listener = _ -> {};
@@ -38,6 +39,11 @@ public final class FakeCluster implements Cluster {
     @Override
     public ClusterState state() {
         return state;
+    }
+
+    @Override
+    public boolean hearsController() {
+        return hearsController.getAsBoolean();
     }
 
     @Override

@@ -58,6 +58,11 @@ public interface Cluster {
         return false;
     }
 
+    /** Whether the controller has been in touch lately. Without it, a member that has died goes on showing as running. */
+    default boolean hearsController() {
+        return false;
+    }
+
     /** Fails with UNAVAILABLE unless the store, read after this call, holds this cluster in this incarnation. */
     default CompletableFuture<Void> confirmStore(Deadline deadline) {
         return CompletableFuture.completedFuture(null);
