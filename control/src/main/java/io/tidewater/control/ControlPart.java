@@ -80,6 +80,7 @@ public final class ControlPart implements AutoCloseable {
     private final Joining joining;
     private final ControllerLink link;
     private final RecordCheck recordCheck;
+    private final OwnStore ownStore;
     private final @Nullable ControllerService service;
 
     private ControlPart(
@@ -87,11 +88,13 @@ public final class ControlPart implements AutoCloseable {
             Joining joining,
             ControllerLink link,
             RecordCheck recordCheck,
+            OwnStore ownStore,
             @Nullable ControllerService service) {
         this.voters = voters;
         this.joining = joining;
         this.link = link;
         this.recordCheck = recordCheck;
+        this.ownStore = ownStore;
         this.service = service;
     }
 
@@ -136,6 +139,7 @@ public final class ControlPart implements AutoCloseable {
                 logIncarnation,
                 recordCheck,
                 joining::isInDoubt);
+        OwnStore ownStore = new OwnStore(context, store, link, recordCheck);
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
@@ -145,6 +149,7 @@ public final class ControlPart implements AutoCloseable {
                     context,
                     voters,
                     store,
+                    ownStore,
                     tables,
                     times,
                     self.place(),
@@ -170,7 +175,7 @@ public final class ControlPart implements AutoCloseable {
                         "definitions_lease",
                         "1 if this node can prove its tables and keys current, and so serves clients",
                         () -> link.holdsLease() ? 1 : 0);
-        ControlPart part = new ControlPart(voters, joining, link, recordCheck, service);
+        ControlPart part = new ControlPart(voters, joining, link, recordCheck, ownStore, service);
         context.metrics()
                 .gauge(
                         VOTER_BEHIND,
@@ -195,6 +200,11 @@ public final class ControlPart implements AutoCloseable {
     /** Takes the rows a second in the partitions that this node leads, by which leaders are balanced. */
     public void reportLoad(Map<PartitionId, Long> rowsPerSecond) {
         link.reportLoad(Load.of(rowsPerSecond));
+    }
+
+    /** Whether this node's store answers, but no longer holds its cluster. It does not block. */
+    public boolean hasWrongStore() {
+        return ownStore.isLost();
     }
 
     /** Says whether this node cannot do a leader's work. While most others can, they take its leaderships and committing. */
@@ -282,6 +292,7 @@ public final class ControlPart implements AutoCloseable {
     @Override
     public void close() {
         retire();
+        ownStore.close();
         joining.close();
         link.close();
         if (service != null) {

@@ -57,6 +57,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             Voter voter,
             Acquaintances acquaintances,
             ObjectStore store,
+            OwnStore ownStore,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
             String place,
@@ -165,11 +166,19 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     void yieldIfCutOff() {
         boolean isCutOff = around.store().isKnownDown()
                 && isIn(Member.State.LEAVING, around.context().nodeId());
-        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS || !(isCutOff || invitesRestore())) {
+        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS) {
             return;
         }
-        yieldedAtMillis = nowMillis();
-        Thread.startVirtualThread(around.voter()::yieldLead);
+        if (isCutOff || invitesRestore()) {
+            yieldedAtMillis = nowMillis();
+            Thread.startVirtualThread(around.voter()::yieldLead);
+        } else if (around.ownStore().isLost()) {
+            yieldedAtMillis = nowMillis();
+            // A new leader grants leases before it reads the record, so taking turns would keep a replaced cluster
+            // serving.
+            Thread.startVirtualThread(
+                    () -> around.voter().yieldLeadTo(voter -> around.ownStore().isReachedBy(voter) && !ended));
+        }
     }
 
     /** Adds why the store is not answering, if it is not. */

@@ -190,7 +190,10 @@ public final class Node implements AutoCloseable {
                 "Watching the disk and the store",
                 timer,
                 Impairment.PERIOD_MILLIS,
-                new Impairment(store::isKnownDown, log::isDiskFullOrHung, control::reportImpaired));
+                new Impairment(
+                        () -> store.isKnownDown() || control.hasWrongStore(),
+                        log::isDiskFullOrHung,
+                        control::reportImpaired));
         background.repeat(
                 "Watching the CPU and the backlog",
                 timer,

@@ -219,9 +219,15 @@ public final class Voter implements AutoCloseable {
      * one only stepped down, it would be the first to stand again.
      */
     public boolean yieldLead() {
+        return yieldLeadTo(_ -> true);
+    }
+
+    /** The same, among the voters that pass a test, which may block. */
+    public boolean yieldLeadTo(Predicate<String> isFit) {
         RaftMember current = member;
         return current != null
                 && successors().stream()
+                        .filter(isFit)
                         .anyMatch(voter -> ask(
                                         List.of(voter),
                                         TAKE_OVER,

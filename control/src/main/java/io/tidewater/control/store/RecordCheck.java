@@ -19,6 +19,7 @@ public final class RecordCheck implements Predicate<ControlState> {
     private final Member self;
 
     private volatile long downAtVersion;
+    private volatile boolean wasNotOwn;
 
     /** By table, its revision in the last record that has renewed the lease. */
     private volatile Map<Long, Long> revisions = Map.of();
@@ -59,9 +60,16 @@ public final class RecordCheck implements Predicate<ControlState> {
     /** Fails unless the record is of this state's cluster and incarnation. */
     public void requireOwn(ControlState state, Deadline deadline) {
         ClusterRecord record = records.read(deadline).record();
-        if (record.incarnation() != state.incarnation() || record.isOfAnotherCluster(state)) {
+        boolean isOwn = record.incarnation() == state.incarnation() && !record.isOfAnotherCluster(state);
+        wasNotOwn = !isOwn && state.incarnation() != 0;
+        if (!isOwn || state.incarnation() == 0) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store does not hold this cluster's record");
         }
+    }
+
+    /** Whether the store's last answer to {@link #requireOwn} was another record, or none. It does not block. */
+    public boolean wasNotOwn() {
+        return wasNotOwn;
     }
 
     /** Whether the record that was read last shows that the controller has gone on from this version without this node. */

@@ -1,0 +1,45 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One running node whose way to the store leads to another. */
+class WrongStoreTest extends ClusterFixture {
+    private static final String RECORD = "cluster/record.json";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatAloneHasTheWrongStoreGivesWayAndKnowsItUntilThatIsMended(boolean holdsACluster) throws IOException {
+        startWithTable();
+        MemoryObjectStore wrong = new MemoryObjectStore();
+        if (holdsACluster) {
+            ObjectNode record = (ObjectNode) new ObjectMapper()
+                    .readTree(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+            record.put("clusterId", 7).remove("crc32c");
+            wrong.put(RECORD, record.toString().getBytes(UTF_8), soon());
+        }
+        String misled = nodes.leader();
+        // The nodes share a model of the catalog, in which this one would find the tables.
+        nodes.catalog.definitions.clear();
+        nodes.otherStores.put(misled, wrong);
+
+        await("another voter leads", () -> nodes.votersOtherThan(misled).contains(String.valueOf(nodes.leader())));
+
+        get(nodes.cluster(nodes.votersOtherThan(misled).getFirst()).createTable(Tables.table(12, "notes", 3), soon()));
+        assertThat(nodes.part(misled).hasWrongStore()).isTrue();
+        assertThat(nodes.votersOtherThan(misled)).noneMatch(id -> nodes.part(id).hasWrongStore());
+
+        nodes.otherStores.remove(misled);
+        await("it has its store again", () -> !nodes.part(misled).hasWrongStore());
+    }
+}
