@@ -12,6 +12,6 @@ a lease, so the old nodes have stopped before it serves. An outage does not end 
 
 An emptied bucket, or a damaged record, still counts as an outage: neither says that the cluster has a successor. A leader that cannot reach the store cannot be stopped, as with any restore.
 
-**Cost.** If the leader alone is routed to another cluster's bucket, nothing fails over until that is mended. The other nodes serve on, with leases from their own store.
+**Cost.** A leader that alone is routed to another cluster's bucket decides nothing [until it has given way](one-node-on-a-wrong-store-stopped-the-others.md).
 
 **Test.** `IdentityTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.

@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
@@ -10,10 +11,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One running node whose way to the store leads to another. */
+/** Running nodes whose way to the store leads to another. */
 class WrongStoreTest extends ClusterFixture {
     private static final String RECORD = "cluster/record.json";
 
@@ -23,10 +25,7 @@ class WrongStoreTest extends ClusterFixture {
         startWithTable();
         MemoryObjectStore wrong = new MemoryObjectStore();
         if (holdsACluster) {
-            ObjectNode record = (ObjectNode) new ObjectMapper()
-                    .readTree(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
-            record.put("clusterId", 7).remove("crc32c");
-            wrong.put(RECORD, record.toString().getBytes(UTF_8), soon());
+            putAnotherCluster(wrong);
         }
         String misled = nodes.leader();
         // The nodes share a model of the catalog, in which this one would find the tables.
@@ -41,5 +40,27 @@ class WrongStoreTest extends ClusterFixture {
 
         nodes.otherStores.remove(misled);
         await("it has its store again", () -> !nodes.part(misled).hasWrongStore());
+    }
+
+    /** Each new leader would renew the leases. */
+    @Test
+    void votersThatAllHaveTheWrongStoreDoNotTakeTurns() throws IOException {
+        startWithTable();
+        putAnotherCluster(nodes.store);
+
+        await(
+                "the leader knows",
+                () -> VOTERS.stream().anyMatch(id -> nodes.part(id).hasWrongStore()));
+
+        await(
+                "none serves",
+                () -> VOTERS.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
+    }
+
+    private void putAnotherCluster(MemoryObjectStore store) throws IOException {
+        ObjectNode record = (ObjectNode) new ObjectMapper()
+                .readTree(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+        record.put("clusterId", 7).remove("crc32c");
+        store.put(RECORD, record.toString().getBytes(UTF_8), soon());
     }
 }
