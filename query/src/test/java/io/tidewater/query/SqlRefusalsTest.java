@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,7 @@ class SqlRefusalsTest {
     private static DuckEngine engine;
     private static Coordinator sql;
     private static volatile boolean cutOff;
+    private static volatile Runnable beforeRefresh = () -> {};
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
@@ -73,6 +75,9 @@ class SqlRefusalsTest {
         InvocationHandler handler = (_, method, _) -> {
             if (method.getName().equals("state")) {
                 return cluster.state();
+            }
+            if (method.getName().equals("refresh")) {
+                beforeRefresh.run();
             }
             return method.getName().equals("refresh") && !cutOff
                     ? CompletableFuture.completedFuture(cluster.state())
@@ -215,6 +220,41 @@ class SqlRefusalsTest {
                             .outcome())
                     .isEqualTo(Outcome.NOT_WRITTEN);
         } finally {
+            cutOff = false;
+        }
+    }
+
+    /** A definition that is refused asks the controller a second time. One that was proposed would have an unknown outcome. */
+    @ParameterizedTest
+    @CsvSource({
+        "DROP TABLE readings, 1, true, true, was cancelled",
+        "DROP TABLE readings, 1, true, false, was cancelled",
+        "DROP TABLE readings PURGE, 1, true, false, was cancelled",
+        "CREATE TABLE t (n INTEGER), 1, true, false, was cancelled",
+        "DROP TABLE newer, 2, true, true, was cancelled",
+        "DROP TABLE newer, 2, false, true, cannot reach the controller"
+    })
+    void aDefinitionThatIsStoppedWhileItAsksTheControllerSaysWhyAndHasNoEffect(
+            String statement, int atRefresh, boolean cancels, boolean cutsOff, String reason) {
+        CompletableFuture<Void> cancel = new CompletableFuture<>();
+        AtomicInteger refreshes = new AtomicInteger();
+        beforeRefresh = () -> {
+            if (refreshes.incrementAndGet() == atRefresh) {
+                cutOff = cutsOff;
+                if (cancels) {
+                    cancel.complete(null);
+                }
+            }
+        };
+        try {
+            TidewaterException failure = catchThrowableOfType(
+                    TidewaterException.class, () -> sql.execute(request(statement, 60_000), Access.ALL, cancel));
+
+            assertThat(failure).hasMessageContaining(reason);
+            assertThat(failure.code().isTransient()).isEqualTo(!cancels);
+            assertThat(failure.problem().outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+        } finally {
+            beforeRefresh = () -> {};
             cutOff = false;
         }
     }

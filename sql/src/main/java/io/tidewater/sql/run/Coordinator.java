@@ -212,7 +212,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
             TidewaterException failure = toError(e, query.sql());
             query.end(failure);
             // A write's own error says what became of its rows.
-            throw failure.problem().outcome() == null ? query.reasonOr(failure) : query.blameless(failure);
+            Outcome outcome = failure.problem().outcome();
+            if (outcome == Outcome.NOT_WRITTEN) {
+                // Clients may send it again, so a statement that was cancelled must say that.
+                throw new TidewaterException(query.reasonOr(failure).problem().withOutcome(outcome), failure);
+            }
+            throw outcome == null ? query.reasonOr(failure) : query.blameless(failure);
         }
     }
 

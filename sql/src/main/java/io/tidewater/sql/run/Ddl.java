@@ -80,7 +80,7 @@ final class Ddl {
 
     private void runUntilJudged(Command.Definition command, RunningQuery query) {
         boolean uncertain = false;
-        long version = versionBeforeAnyChange(query);
+        long version = currentVersion(query, Outcome.NOT_WRITTEN);
         for (int attempt = 1; ; attempt++) {
             try {
                 apply(command, query);
@@ -96,8 +96,8 @@ final class Ddl {
                         || outcome == Outcome.NOT_WRITTEN
                         || (e.code() == ErrorCode.NOT_FOUND && outcome == null);
                 long judged = version;
-                if (mayHaveRaced && attempt < MAX_ATTEMPTS) {
-                    version = names.refresh(query.deadline()).version();
+                if (mayHaveRaced && attempt < MAX_ATTEMPTS && query.failure() == null) {
+                    version = currentVersion(query, uncertain ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
                 }
                 if (version == judged) {
                     throw uncertain ? ofUnknownOutcome(e) : e;
@@ -106,12 +106,12 @@ final class Ddl {
         }
     }
 
-    /** Nothing has been proposed yet, so a client may send the statement again, as through an election. */
-    private long versionBeforeAnyChange(RunningQuery query) {
+    /** A failure says what the statement has done so far. If nothing, a client may send it again, as through an election. */
+    private long currentVersion(RunningQuery query, Outcome soFar) {
         try {
             return names.refresh(query.deadline()).version();
         } catch (TidewaterException e) {
-            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+            throw new TidewaterException(e.problem().withOutcome(soFar), e);
         }
     }
 
@@ -136,7 +136,7 @@ final class Ddl {
                 TableDefinition table = Definitions.create(create, newId());
                 if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
                     requireRightToName(query);
-                    awaitChange(cluster.createTable(table, query.deadline()), query);
+                    propose(() -> cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
             }
@@ -279,6 +279,14 @@ final class Ddl {
         }
     }
 
+    private static void propose(Supplier<CompletableFuture<?>> change, RunningQuery query) {
+        TidewaterException ended = query.failure();
+        if (ended != null) {
+            throw new TidewaterException(ended.problem().withOutcome(Outcome.NOT_WRITTEN), ended);
+        }
+        awaitChange(change.get(), query);
+    }
+
     /** A statement that stops waiting, as when it is cancelled, does not stop its change. */
     private static void awaitChange(CompletableFuture<?> change, RunningQuery query) {
         try {
@@ -293,11 +301,11 @@ final class Ddl {
     }
 
     private void erase(TableDefinition table, RunningQuery query) {
-        awaitChange(cluster.dropTable(table.id(), table.revision(), query.deadline()), query);
+        propose(() -> cluster.dropTable(table.id(), table.revision(), query.deadline()), query);
     }
 
     private void replace(TableDefinition table, RunningQuery query) {
-        awaitChange(cluster.alterTable(table, query.deadline()), query);
+        propose(() -> cluster.alterTable(table, query.deadline()), query);
     }
 
     private TableDefinition table(String name, RunningQuery query) {

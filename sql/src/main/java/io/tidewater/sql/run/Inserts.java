@@ -94,7 +94,7 @@ final class Inserts {
             memory.shrinkTo(rows.batch().sizeBytes());
             return rows;
         } catch (TidewaterException e) {
-            throw new TidewaterException(query.reasonOr(e).problem().withOutcome(Outcome.NOT_WRITTEN), e);
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
     }
 
