@@ -164,3 +164,29 @@ def test_a_bytes_parameter_is_a_blob(client, table):
     for malformed in ({"base64": "!"}, {"base64": 1}, {"base64": "", "more": 1}):
         with pytest.raises(TidewaterError, match="INVALID_REQUEST"):
             client.query("SELECT $1", [malformed])
+
+
+@pytest.mark.parametrize("form", ["category", "string_view", "binary_view", "category of views", "chunks"])
+def test_a_slice_is_sent_without_the_rest_of_its_source(client, table, form):
+    client.query(f"CREATE TABLE {table} (id INTEGER, note TEXT)")
+    notes = [None if number % 7 == 3 else f"{699 - number:03}" + "n" * 120_000 for number in range(700)]
+    if form == "category":
+        rows = pandas.DataFrame({"id": range(700), "note": pandas.Categorical(notes)})
+    elif form == "category of views":
+        coded = pyarrow.array(notes).dictionary_encode()
+        column = pyarrow.DictionaryArray.from_arrays(coded.indices, coded.dictionary.cast("string_view"))
+        rows = pyarrow.record_batch({"id": range(700), "note": column})
+    elif form == "chunks":
+        coded = pyarrow.array(notes).dictionary_encode()
+        rows = pyarrow.table({"id": range(700), "note": pyarrow.chunked_array([coded[:5], coded[5:8], coded[8:]])})
+    else:
+        rows = pyarrow.table({"id": range(700), "note": pyarrow.array(notes, form)})
+    producer = client.producer(table)
+
+    producer.write(rows[2:12])
+    producer.write(rows[3:4])
+    ack = producer.write(rows) if form == "category" else producer.write(rows[698:])
+
+    found = client.query(f"SELECT id, left(note, 3) AS note FROM {table} ORDER BY _position", after=ack.token)
+    ids = [*range(2, 12), 3, *range(0 if form == "category" else 698, 700)]
+    assert found.to_dicts() == [{"id": number, "note": notes[number] and notes[number][:3]} for number in ids]

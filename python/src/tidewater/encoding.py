@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import pyarrow
+import pyarrow.compute
 
 from tidewater.errors import TidewaterError
 
@@ -19,6 +20,7 @@ Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Tabl
 Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
 _BYTES = (bytes, bytearray, memoryview)
+_WITHOUT_VIEWS = {"string_view": "large_string", "binary_view": "large_binary"}
 
 
 def is_missing(value: object) -> bool:
@@ -137,10 +139,34 @@ def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:
     return sorted(names)
 
 
+def _own_values(chunk: Any, row_count: int) -> Any:
+    """A slice keeps all of its source's dictionary, or all the buffers of a view type, and Arrow would send them."""
+    if pyarrow.types.is_dictionary(chunk.type):
+        values, indices = _own_values(chunk.dictionary, row_count), chunk.indices
+        if len(values) > row_count:
+            used = indices.unique().drop_null()
+            values, indices = values.take(used), pyarrow.compute.index_in(indices, used).cast(indices.type)
+        return pyarrow.DictionaryArray.from_arrays(indices, values)
+    try:
+        return chunk.cast(_WITHOUT_VIEWS[str(chunk.type)]) if str(chunk.type) in _WITHOUT_VIEWS else chunk
+    except pyarrow.ArrowNotImplementedError:  # Before pyarrow 18.
+        return chunk
+
+
+def _compact(rows: "pyarrow.Table | pyarrow.RecordBatch") -> pyarrow.Table:
+    table = rows if isinstance(rows, pyarrow.Table) else pyarrow.Table.from_batches([rows])
+    for index, field in enumerate(table.schema):
+        if chunks := [_own_values(chunk, len(table)) for chunk in table.column(index).chunks]:
+            table = table.set_column(index, field.with_type(chunks[0].type), pyarrow.chunked_array(chunks))
+    return table
+
+
 def encode_rows(rows: Sliceable) -> tuple[bytes, str, dict[str, str]]:
     """Returns a write's body, its content type and the arguments that go with them."""
     if isinstance(rows, list):
         return to_json(rows), "application/json", {"blobs": to_json(_blob_columns(rows)).decode()}
+    if any(pyarrow.types.is_dictionary(kind) or str(kind) in _WITHOUT_VIEWS for kind in rows.schema.types):
+        rows = _compact(rows)
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, rows.schema) as writer:
         writer.write(rows)
