@@ -6,7 +6,7 @@
 
 **Cause.** The next Bind failed with the routine `RevalidateCachedQuery`. asyncpg then prepares again and repeats the whole batch, which PostgreSQL would have undone.
 
-**Fix.** Once a statement of the request has taken effect, the errors that drivers and frameworks repeat by themselves become `40003`: that one, `26000` and `40001`. The detail counts the statements.
+**Fix.** Once a statement of the request has taken effect, the errors that drivers and frameworks repeat by themselves become `40003`: that one, `26000` and `40001`. The detail says that statements took effect.
 
 **Cost.** Such a batch fails. Going on would store values that the driver has rounded to the old type.
 

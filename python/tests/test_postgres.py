@@ -262,7 +262,7 @@ def test_asyncpg_is_not_told_to_repeat_a_batch_that_has_written(cluster, connect
 
     async def write() -> None:
         writer = await asyncpg.connect(url_of(cluster))
-        with pytest.raises(asyncpg.StatementCompletionUnknownError, match="earlier statement"):
+        with pytest.raises(asyncpg.StatementCompletionUnknownError, match="Earlier statements"):
             await writer.executemany(insert, WideningMidway())
         await writer.executemany(insert, [(-1, 0.1, "")])
         await writer.close()

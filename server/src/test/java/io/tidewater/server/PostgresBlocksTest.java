@@ -9,12 +9,15 @@ import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** What is read and written between BEGIN and COMMIT. */
@@ -250,43 +253,96 @@ class PostgresBlocksTest extends PostgresFixture {
                 .copyIn("COPY %s FROM STDIN".formatted(target), new StringReader(rows));
     }
 
-    @Test
-    void whatARequestHasCommittedIsOwnedUpTo() throws SQLException {
-        run("CREATE TABLE owned (n INTEGER)");
-        assertThat(
-                        (Throwable)
-                                failure(
-                                        () -> run(
-                                                "BEGIN; INSERT INTO owned VALUES (1); INSERT INTO owned VALUES (2); COMMIT; INSERT INTO owned VALUES ('x')")))
-                .hasMessageContaining("2 earlier statement(s) of this request took effect");
-        run("BEGIN; INSERT INTO owned VALUES (3); COMMIT; BEGIN; ROLLBACK");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            plain     | WRITE; BAD; WRITE                         | 1 | 3 | 1
+            idle      | NOTHING; WRITE; SELECT 1; NOTHING; BAD    | 4 | 5 | 1
+            committed | BEGIN; WRITE; WRITE; COMMIT; BAD          | 4 | 5 | 2
+            begun     | WRITE; BEGIN; WRITE; BAD; COMMIT          | 1 | 5 | 1
+            """)
+    void aFailedMessageSaysHowManyOfItsStatementsAreFinal(String name, String script, int done, int all, String rows)
+            throws SQLException {
+        run("CREATE TABLE script_%s (n INTEGER NOT NULL)".formatted(name));
+        String insert = "INSERT INTO script_" + name;
+        String sql = script.replace("WRITE", insert + " VALUES (1)")
+                .replace("NOTHING", insert + " SELECT 1 WHERE false")
+                .replace("BAD", insert + " VALUES (NULL)");
+        try (Connection simple = open(0, "preferQueryMode=simple")) {
+            assertThat((Throwable) failure(() -> run(simple, sql)))
+                    .hasMessageContaining(done + " earlier statement(s) of this request took effect")
+                    .hasMessageContaining("the first %d of the %d in this message".formatted(done, all));
+        }
+        assertThat(run("SELECT count(*) FROM script_" + name)).containsExactly(rows);
     }
 
     @Test
-    void aLongBatchHasWrittenWhatItsDriverAndItsErrorCount() throws SQLException {
+    void whatARequestHasCommittedIsOwnedUpTo() throws SQLException {
+        run("CREATE TABLE owned (n INTEGER)");
+        assertThat((Throwable) failure(
+                        () -> run("BEGIN; INSERT INTO owned VALUES (1); COMMIT; INSERT INTO owned VALUES ('x')")))
+                .hasMessageContaining("Earlier statements of this request took effect");
+        run("BEGIN; INSERT INTO owned VALUES (3); COMMIT; BEGIN; ROLLBACK");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"split, ''", "joined, reWriteBatchedInserts=true"})
+    void aBatchIsToldNoCountSinceItsDriverSplitsAndJoinsIt(String table, String options) throws SQLException {
+        run("CREATE TABLE batch_%s (n INTEGER NOT NULL)".formatted(table));
+        try (Connection batching = open(0, options)) {
+            assertThat(failedBatch(batching, "batch_" + table)
+                            .getNextException()
+                            .getMessage())
+                    .contains("Earlier statements of this request took effect")
+                    .doesNotContainPattern("(?s)Detail:.*\\d");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "split, ''",
+        "joined, reWriteBatchedInserts=true",
+        "simple, preferQueryMode=simple",
+        "both, preferQueryMode=simple&reWriteBatchedInserts=true",
+        "saving, autosave=always"
+    })
+    void aFailedBatchInABlockLeavesNothingInAnyModeOfTheDriver(String table, String options) throws SQLException {
+        run("CREATE TABLE block_%s (n INTEGER NOT NULL)".formatted(table));
+        try (Connection batching = open(0, options)) {
+            batching.setAutoCommit(false);
+            assertThat(failedBatch(batching, "block_" + table)
+                            .getNextException()
+                            .getMessage())
+                    .doesNotContain("took effect");
+            batching.rollback();
+        }
+        assertThat(run("SELECT count(*) FROM block_" + table)).containsExactly("0");
+    }
+
+    /** pgJDBC takes all since its last Sync for undone, as PostgreSQL would have it. */
+    @Test
+    void expectedFailureUnderAutocommitPgJdbcReportsWrittenEntriesAsFailed() throws SQLException {
         run("CREATE TABLE batched (n INTEGER NOT NULL)");
-        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO batched VALUES (?)")) {
-            for (int row = 0; row <= 300; row++) {
-                insert.setObject(1, row < 300 ? row : null, Types.INTEGER);
+
+        assertThat(failedBatch(connection, "batched").getUpdateCounts()[299]).isEqualTo(Statement.EXECUTE_FAILED);
+        assertThat(run("SELECT count(*), max(n) FROM batched")).containsExactly("300|299");
+    }
+
+    /** Inserts the numbers below 400, with a null for 300. */
+    private static BatchUpdateException failedBatch(Connection connection, String table) throws SQLException {
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO %s VALUES (?)".formatted(table))) {
+            for (int row = 0; row < 400; row++) {
+                insert.setObject(1, row == 300 ? null : row, Types.INTEGER);
                 insert.addBatch();
             }
-            BatchUpdateException failure = catchThrowableOfType(BatchUpdateException.class, insert::executeBatch);
-            int done = IntStream.of(failure.getUpdateCounts())
-                    .filter(count -> count > 0)
-                    .sum();
-
-            assertThat(done).isPositive();
-            assertThat(failure.getMessage())
-                    .contains(300 - done + " earlier statement(s)", "add those that it reports");
+            return catchThrowableOfType(BatchUpdateException.class, insert::executeBatch);
         }
-        assertThat(run("SELECT count(*) FROM batched")).containsExactly("300");
     }
 
     @Test
     void writesThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
         run("CREATE TABLE kept (n INTEGER)");
         assertThat((Throwable) failure(() -> run("INSERT INTO kept VALUES (1); INSERT INTO kept VALUES ('x')")))
-                .hasMessageContaining("1 earlier statement(s) of this request took effect");
+                .hasMessageContaining("Earlier statements of this request took effect");
         assertThat(stateOf(() -> run("INSERT INTO kept VALUES (2); ROLLBACK"))).isEqualTo("2D000");
         assertThat(run("SELECT n FROM kept ORDER BY n")).containsExactly("1", "2");
     }

@@ -123,11 +123,14 @@ final class Conversation {
     private void query(Message message) throws IOException {
         String text = message.string();
         message.end();
-        for (Statement statement : StatementParser.parse(text)) {
+        List<Statement> statements = StatementParser.parse(text);
+        int done = 0;
+        for (Statement statement : statements) {
             Portal portal = new Portal(new Prepared(statement, List.of()), List.of(), List.of());
             session.portals().put("", portal, memory.another(), 0);
             runner.describe(portal).ifPresent(rows -> out.send('T', rows::describe));
             runner.execute(portal, 0);
+            session.noteProgress(++done, statements.size());
         }
         ready();
     }

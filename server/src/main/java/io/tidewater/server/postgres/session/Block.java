@@ -29,26 +29,16 @@ final class Block {
 
     /**
      * @param lasting the settings that outlast the block, which lack any SET LOCAL
-     * @param changeCount how many statements had added the rows that were held then
      * @param portalMark divides the cursors before it from those after
      * @param weightBytes the heap that it and all before it take
      */
     record Savepoint(
-            String name,
-            Variables current,
-            Variables lasting,
-            int rowCount,
-            int changeCount,
-            long portalMark,
-            long weightBytes) {}
+            String name, Variables current, Variables lasting, int rowCount, long portalMark, long weightBytes) {}
 
     final Variables before;
     final Meanings meanings = new Meanings();
     Variables lasting;
     boolean failed;
-
-    /** How many statements have added the rows that it holds. */
-    int changeCount;
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
@@ -119,7 +109,6 @@ final class Block {
         meanings.require(table.name(), table.id());
         held = held == null ? new HeldRows(table, memory.another()) : held;
         held.add(table, batch);
-        changeCount++;
     }
 
     /** As in PostgreSQL. Else a block could do under one mode what the other forbids. */
@@ -173,16 +162,10 @@ final class Block {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("A block can have %d savepoints".formatted(MAX_SAVEPOINTS));
         }
-        Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0, 0, 0) : savepoints.getLast();
+        Savepoint last = savepoints.isEmpty() ? new Savepoint("", before, before, 0, 0, 0) : savepoints.getLast();
         long bytes = 2L * name.length() + current.weightBeyond(last.current) + lasting.weightBeyond(last.lasting);
         savepoints.add(new Savepoint(
-                name,
-                current,
-                lasting,
-                held == null ? 0 : held.count(),
-                changeCount,
-                portalMark,
-                last.weightBytes + bytes));
+                name, current, lasting, held == null ? 0 : held.count(), portalMark, last.weightBytes + bytes));
     }
 
     /** The heap that its savepoints and settings take. */

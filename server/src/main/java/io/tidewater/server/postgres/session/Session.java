@@ -46,8 +46,13 @@ public final class Session implements AutoCloseable {
     private @Nullable Variables lastReported;
     private @Nullable Block block;
 
-    /** The statements that have taken effect since the last Sync. */
-    private int changesInRequest;
+    /** Whether statements have taken effect since the last Sync. */
+    private boolean changedInRequest;
+
+    /** Of a simple query: how many statements it has, and how many at its start can no longer be rolled back. */
+    private int statementsInMessage;
+
+    private int finalStatements;
 
     /** Whether some came after the last COMMIT. PostgreSQL could undo those, and Tidewater cannot. */
     private boolean changedSinceCommit;
@@ -96,9 +101,18 @@ public final class Session implements AutoCloseable {
         work.complete(null);
     }
 
+    /** A simple query has run this many of its statements. */
+    public void noteProgress(int done, int all) {
+        if (block == null) {
+            finalStatements = done;
+            statementsInMessage = all;
+        }
+    }
+
     /** Ends a simple query or a run of extended ones, and returns the status for ReadyForQuery. */
     public char endRequest() {
-        changesInRequest = 0;
+        changedInRequest = false;
+        finalStatements = 0;
         changedSinceCommit = false;
         work = new CompletableFuture<>();
         if (block != null) {
@@ -131,7 +145,7 @@ public final class Session implements AutoCloseable {
         PostgresException error = failure instanceof PostgresException known
                 ? known
                 : Errors.of(TidewaterException.from(failure).problem());
-        return changesInRequest == 0 ? error : error.notToBeRepeated().withDetail(earlierChanges());
+        return changedInRequest ? error.notToBeRepeated().withDetail(earlierChanges()) : error;
     }
 
     @Override
@@ -219,7 +233,7 @@ public final class Session implements AutoCloseable {
     }
 
     void noteChange() {
-        changesInRequest++;
+        changedInRequest = true;
         changedSinceCommit = true;
     }
 
@@ -301,7 +315,6 @@ public final class Session implements AutoCloseable {
         open.lasting = savepoint.lasting();
         open.failed = false;
         open.keepFirstRows(savepoint.rowCount());
-        open.changeCount = savepoint.changeCount();
         portals.removeSince(savepoint.portalMark());
         open.save(name, variables, portals.mark());
     }
@@ -311,11 +324,7 @@ public final class Session implements AutoCloseable {
         boolean committed = false;
         block = null;
         try {
-            ending.held().filter(_ -> commit).ifPresent(rows -> {
-                int earlier = changesInRequest;
-                backend.write(rows.table(), rows.build());
-                changesInRequest = earlier + ending.changeCount;
-            });
+            ending.held().filter(_ -> commit).ifPresent(rows -> backend.write(rows.table(), rows.build()));
             committed = commit;
         } finally {
             ending.keepFirstRows(0);
@@ -344,9 +353,12 @@ public final class Session implements AutoCloseable {
         return block == null ? variables.withDefaultModes() : variables;
     }
 
+    /** Drivers split and join a batch's entries as they like, so only a message that the node has seen whole gets a count. */
     private String earlierChanges() {
-        return "%d earlier statement(s) of this request took effect and are not undone. A driver may send a long batch as several requests; add those that it reports as done."
-                .formatted(changesInRequest);
+        return finalStatements == 0
+                ? "Earlier statements of this request took effect and are not undone, even if the driver reports them as failed. Only a transaction block makes a batch all or nothing."
+                : "%d earlier statement(s) of this request took effect and are not undone: the first %d of the %d in this message."
+                        .formatted(finalStatements, finalStatements, statementsInMessage);
     }
 
     private static String textOf(Token token) {

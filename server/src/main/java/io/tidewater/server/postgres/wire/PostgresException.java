@@ -25,9 +25,11 @@ public final class PostgresException extends RuntimeException {
 
     /** After some errors, drivers and frameworks send a whole request again by themselves, since PostgreSQL would have undone it. */
     public PostgresException notToBeRepeated() {
-        return routine.isEmpty() && state != SqlState.SERIALIZATION_FAILURE && state != SqlState.UNKNOWN_STATEMENT
-                ? this
-                : new PostgresException(SqlState.COMPLETION_UNKNOWN, text(), detail, "", position);
+        boolean invitesRetry = switch (state) {
+            case SERIALIZATION_FAILURE, UNKNOWN_STATEMENT, INSUFFICIENT_RESOURCES, OUT_OF_MEMORY -> true;
+            default -> !routine.isEmpty();
+        };
+        return invitesRetry ? new PostgresException(SqlState.COMPLETION_UNKNOWN, text(), detail, "", position) : this;
     }
 
     public PostgresException withDetail(String more) {

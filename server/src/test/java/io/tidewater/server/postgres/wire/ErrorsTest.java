@@ -23,4 +23,15 @@ class ErrorsTest {
         assertThat(Errors.of(broken).state()).isEqualTo(SqlState.COMPLETION_UNKNOWN);
         assertThat(Errors.of(ofRead.problem()).state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     }
+
+    @Test
+    void aRequestThatHasWrittenIsNotAskedToRetry() {
+        assertThat(SqlState.INSUFFICIENT_RESOURCES
+                        .error("Busy")
+                        .notToBeRepeated()
+                        .state())
+                .isEqualTo(SqlState.COMPLETION_UNKNOWN);
+        assertThat(SqlState.OUT_OF_MEMORY.error("Full").notToBeRepeated().state())
+                .isEqualTo(SqlState.COMPLETION_UNKNOWN);
+    }
 }
