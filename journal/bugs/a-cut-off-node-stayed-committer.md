@@ -8,6 +8,6 @@
 
 **Fix.** A node that is lost through its links hands on its tables, and is chosen only if there is no other. Clocks are read by detours too, which also covers nodes that are cut but not replaced, and the purging of dropped tables.
 
-**Cost.** None known. A failure of retention for another cause still holds up that table's merges, and `system.failures` names it.
+**Cost.** None known. It [missed query nodes](merges-stopped-on-a-cut-off-query-node.md).
 
 **Test.** The controller's `SimulationTest.aNodeThatWasReplacedForItsLinksCommitsNoTable` fails without the fix. The detour for clocks has no test of its own.

@@ -114,6 +114,17 @@ class UpkeepTest {
     }
 
     @Test
+    void aMergeReachesItsWorkerAroundABrokenLink() {
+        start(Tables.readings(3));
+        Stream.of(0, 2).forEach(node -> cluster.setState(node, Member.State.UP, Set.of(Member.Role.INGEST)));
+        cluster.publish();
+        cluster.node(0).host().context().peers().locate("n1", "127.0.0.1:" + TestPorts.take(1));
+        writeFiles(6);
+        awaitFiles(1);
+        cluster.assertAllDurable();
+    }
+
+    @Test
     void anOlderVersionIsRememberedForRangesThatItCovers() {
         start(Tables.readings(3), "compaction.enabled", "false");
         writeFiles(4);
@@ -341,6 +352,29 @@ class UpkeepTest {
 
         cluster.hasQuorum = true;
         awaitFiles(0);
+    }
+
+    @Test
+    void filesAreMergedWhileRetentionLacksItsClocks() {
+        start(Tables.readings(3, TimeUnit.DAYS.toMillis(10)));
+        cluster.kill(1);
+        cluster.kill(2);
+        cluster.publish();
+        IntStream.range(0, 12).forEach(file -> cluster.writeDurably(0, file));
+        awaitFiles(1);
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void aPurgeGoesOnWhileAnotherTablesDropCannotBeTimed() {
+        start(Tables.readings(3));
+        cluster.hasQuorum = false;
+        cluster.alter(Tables.readings(3).withDropped(new TableDefinition.Dropped("admin", 1, 2, true)));
+
+        long purged = Tables.ID + 1;
+        cluster.node(0).lake().durableTables().drop(purged, deadline());
+
+        await("it is finished with", () -> cluster.store.keys(Keys.DROPPED).isEmpty());
     }
 
     @Test

@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 /** Hands one table's merges to the query nodes and commits their results, and applies retention. */
 final class Compactor implements AutoCloseable {
     private static final long ROUND_MILLIS = 250;
+    private static final long RETRY_MILLIS = 1_000;
     private static final long MAX_IDLE_ROUND_MILLIS = 60_000;
 
     /** What falls due with time alone may be this share of the table's quiet time, or of its retention, late. */
@@ -62,6 +63,7 @@ final class Compactor implements AutoCloseable {
     private final MergePolicy policy;
     private final Expirer expirer;
     private final Task task;
+    private final Trouble expiring;
     private final Trouble merging;
     private final Trouble parking;
     private volatile long debtBytes;
@@ -83,10 +85,11 @@ final class Compactor implements AutoCloseable {
         this.duty = duty;
         this.expirer = new Expirer(duty);
         this.policy = new MergePolicy(duty.settings());
+        this.expiring = duty.node().background().trouble("Applying retention", duty.tableId());
         this.merging = duty.node().background().trouble("Merging files", duty.tableId());
         this.parking = duty.node().background().trouble("Merging files whose workers keep dying", duty.tableId());
         Task.Step round = duty.pinned(this::round);
-        this.task = duty.task("Applying retention and planning merges", () -> {
+        this.task = duty.task("Planning merges", () -> {
                     // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
                     reap();
                     return round.run();
@@ -178,7 +181,7 @@ final class Compactor implements AutoCloseable {
         Set<String> busy = new HashSet<>();
         running.forEach(job -> job.job().inputs().forEach(input -> busy.add(input.key())));
         List<MergePolicy.Job> due = new ArrayList<>();
-        for (FileEntry entry : expirer.round(version, busy)) {
+        for (FileEntry entry : expire(version, busy)) {
             busy.add(entry.key());
             due.add(policy.job(root, List.of(entry)));
         }
@@ -222,7 +225,20 @@ final class Compactor implements AutoCloseable {
             changedMillis = Threads.nowMillis();
         }
         boolean isIdle = jobs.isEmpty() && running.isEmpty() && parked.isEmpty() && !outdated.isSearching();
-        return isIdle ? idleMillis(root) : ROUND_MILLIS;
+        long pauseMillis = isIdle ? idleMillis(root) : ROUND_MILLIS;
+        return expiring.error().isEmpty() ? pauseMillis : Math.min(pauseMillis, RETRY_MILLIS);
+    }
+
+    /** Merges go on while retention fails, since files that pile up would stop the table's writes. */
+    private List<FileEntry> expire(KnownVersion version, Set<String> busy) {
+        try {
+            List<FileEntry> toRewrite = expirer.round(version, busy);
+            expiring.succeeded();
+            return toRewrite;
+        } catch (RuntimeException e) {
+            expiring.failed(e);
+            return List.of();
+        }
     }
 
     private long idleMillis(Root root) {
@@ -324,6 +340,7 @@ final class Compactor implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+        expiring.close();
         merging.close();
         parking.close();
     }

@@ -16,6 +16,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +29,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * for them, as does one that erases.
  */
 public final class Janitor implements AutoCloseable {
+    private static final long RETRY_MILLIS = 1_000;
+
     private final NodeContext node;
     private final Cluster cluster;
     private final TableStore store;
     private final LakeSettings settings;
     private final Task task;
+
+    /** It needs the controller and most clocks, and its failure must not hold up deleting, which needs neither. */
+    private final Trouble erasing;
+
     private final AtomicBoolean asked = new AtomicBoolean();
 
     // Owned by the task.
@@ -53,6 +60,7 @@ public final class Janitor implements AutoCloseable {
         this.cluster = cluster;
         this.store = new TableStore(store.at(ObjectStore.Priority.BACKGROUND));
         this.settings = settings;
+        this.erasing = node.background().trouble("Erasing dropped tables", Background.NO_TABLE);
         this.task = node.background().task("Deleting dropped tables", Background.NO_TABLE, threads, this::round);
         task.wake();
     }
@@ -64,7 +72,12 @@ public final class Janitor implements AutoCloseable {
 
     private long round() {
         if (asked.getAndSet(false) || isLowestNode()) {
-            eraseExpired();
+            try {
+                eraseExpired();
+                erasing.succeeded();
+            } catch (RuntimeException e) {
+                erasing.failed(e);
+            }
             long notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
             store.forEachPage(
                     Keys.DROPPED,
@@ -72,9 +85,13 @@ public final class Janitor implements AutoCloseable {
                     keys -> keys.forEach(key -> tables.computeIfAbsent(
                             Keys.tableOfDropped(key),
                             id -> new Dropped(new PinSurvey(id, node.peers(), cluster, settings), notBeforeMillis))));
+        } else {
+            erasing.succeeded();
         }
         tables.entrySet().removeIf(table -> purge(table.getKey(), table.getValue()));
-        return tables.isEmpty() ? settings.sweepIntervalMillis() : Math.clamp(settings.graceMillis() / 4, 50, 5_000);
+        long pauseMillis =
+                tables.isEmpty() ? settings.sweepIntervalMillis() : Math.clamp(settings.graceMillis() / 4, 50, 5_000);
+        return erasing.error().isEmpty() ? pauseMillis : Math.min(pauseMillis, RETRY_MILLIS);
     }
 
     private void eraseExpired() {
@@ -148,5 +165,6 @@ public final class Janitor implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+        erasing.close();
     }
 }

@@ -45,11 +45,12 @@ public final class MergeWorker implements AutoCloseable {
     /** A merge that fails is answered too, so that a call which fails means a worker that is lost. */
     record Merged(List<FileEntry> outputs, @Nullable Problem failure) {}
 
-    static final Method<Order, Merged> MERGE =
-            Method.of(304, "lake.merge", Method.Lane.BULK, Order.class, Merged.class);
+    static final Method<Order, Merged> MERGE = Method.of(304, "lake.merge", Method.Lane.BULK, Order.class, Merged.class)
+            .withDetours();
 
-    /** Answers at once, on the connection that merges use. */
-    static final Method<Empty, Empty> PROBE = Method.of(305, "lake.probe", Method.Lane.BULK, Empty.class, Empty.class);
+    /** Answers at once, by the way that merges take. */
+    static final Method<Empty, Empty> PROBE = Method.of(305, "lake.probe", Method.Lane.BULK, Empty.class, Empty.class)
+            .withDetours();
 
     private record Lane(Threads threads, Semaphore room) {
         Lane(String name, int threads) {
