@@ -95,6 +95,11 @@ final class Recoveries {
         return partitions.stateOf(nodeId);
     }
 
+    boolean isRegistered(String nodeId, long runId) {
+        Member member = partitions.state().members().get(nodeId);
+        return member != null && member.runId() == runId;
+    }
+
     boolean answersPings(String nodeId) {
         return leaders.link(nodeId).isAlive(local.now());
     }

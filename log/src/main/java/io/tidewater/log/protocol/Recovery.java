@@ -130,7 +130,8 @@ final class Recovery {
     void onItem(String from, long runId, Item.Body body) {
         switch (body) {
             case Item.Fenced fenced -> {
-                if (step == Step.HAND_OVER || step == Step.FENCE) {
+                // A run that has lost its ID still takes its log for current. One that is new is asked again.
+                if ((step == Step.HAND_OVER || step == Step.FENCE) && recoveries.isRegistered(from, runId)) {
                     answers.put(from, new Answer(from, runId, fenced, local.now()));
                 }
             }

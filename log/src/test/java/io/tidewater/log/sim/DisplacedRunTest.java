@@ -3,9 +3,13 @@ package io.tidewater.log.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
 import io.tidewater.log.protocol.Demand;
 import io.tidewater.log.protocol.Envelope;
+import io.tidewater.log.protocol.Item;
 import io.tidewater.log.protocol.Message;
+import io.tidewater.log.replica.LogSummary;
+import io.tidewater.spi.log.LogMark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +30,32 @@ class DisplacedRunTest {
         scene.world.network.bytesPerMilli = write.batch.sizeBytes() / 300;
 
         assertThat(scene.write(write, Level.REPLICATED).problem()).isNull();
+    }
+
+    @Test
+    void itsAnswerToAFenceMakesNoQuorum() {
+        scene.lake.down = true;
+        scene.controller.failsOver = false;
+        scene.world.network.cut(scene.node(0), scene.node(2));
+        long position = scene.write(0, 5, Level.REPLICATED).value().position();
+        long displacedRunId = scene.node(1).runId() + 1;
+        scene.node(0).kill();
+        scene.node(1).kill();
+        scene.world.network.heal();
+        scene.controller.elect(0, "n2");
+        scene.scheduler.runFor(10_000);
+
+        Item answer = new Item(
+                new PartitionId(World.TABLE, 0),
+                scene.controller.assignment(0).epoch(),
+                new Item.Fenced(LogSummary.NO_LOG, LogMark.START, true, List.of()));
+        scene.node(2)
+                .step(log -> log.onMessage("n1", new Envelope(1, displacedRunId, new Message.Tell(List.of(answer)))));
+        scene.scheduler.runFor(1_000);
+        scene.node(0).start();
+        scene.node(1).start();
+        scene.settle();
+
+        assertThat(RecoveryTest.await(scene, position).problem()).isNull();
     }
 }

@@ -279,7 +279,7 @@ class RecoveryTest {
         assertThat(scene.write(0, 5, Level.REPLICATED).value().position()).isEqualTo(Position.of(2, 5));
     }
 
-    private static Reply<Void> await(Scene scene, long position) {
+    static Reply<Void> await(Scene scene, long position) {
         return scene.ask(listener -> scene.requests.await(scene.world.leader(0), 0, position, listener));
     }
 }
