@@ -113,7 +113,7 @@ Two of `OldCopyTest` still need a node to answer one question within the product
 On an overloaded machine, `ProducerTest` once got an answer from a fake node that it had just paused. The pause was a task queued on the node's thread, which may serve its sockets first.
 `FakeCluster.pause` now returns only once that task holds the thread. The cause is from reading, and the failure was not repeated.
 
-## Two new tests of the controller
+## New tests of the controller
 
 A review of new tests found these before CI did. Each still fails without its fix.
 
@@ -121,3 +121,4 @@ A review of new tests found these before CI did. Each still fails without its fi
 |---|---|
 | `IdentityTest` held the store down for a lease's time, on another cluster's record. A leader that is elected meanwhile has seen no record, and serves. A stop of 4 s showed it | The scene starts again if the voters' terms have changed |
 | `VoterDiskTest` copied the disks of running voters one after another, so a file could be renamed, or an entry committed, in between. This is from reading | The sockets close first, and a copy that loses a file is made again |
+| `WrongStoreTest` gave the leader a wrong store, which it finds within seconds. If an election comes first, it never looks. This is from reading | The next leader is then given it |

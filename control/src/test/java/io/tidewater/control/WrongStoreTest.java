@@ -27,10 +27,7 @@ class WrongStoreTest extends ClusterFixture {
         if (holdsACluster) {
             putAnotherCluster(wrong);
         }
-        String misled = nodes.leader();
-        // The nodes share a model of the catalog, in which this one would find the tables.
-        nodes.catalog.definitions.clear();
-        nodes.otherStores.put(misled, wrong);
+        String misled = misleadTheLeader(wrong);
 
         await("another voter leads", () -> nodes.votersOtherThan(misled).contains(String.valueOf(nodes.leader())));
 
@@ -55,6 +52,26 @@ class WrongStoreTest extends ClusterFixture {
         await(
                 "none serves",
                 () -> VOTERS.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
+    }
+
+    /** A follower has no reason to look, so this starts again if a chance election comes before the leader's look. */
+    private String misleadTheLeader(MemoryObjectStore wrong) {
+        for (int tries = 1; ; tries++) {
+            String misled = nodes.leader();
+            // The nodes share a model of the catalog, in which this one would find the tables.
+            nodes.catalog.definitions.clear();
+            nodes.otherStores.put(misled, wrong);
+            await(
+                    "it knows, or leads no more",
+                    () -> nodes.part(misled).hasWrongStore()
+                            || nodes.votersOtherThan(misled)
+                                    .contains(String.valueOf(
+                                            nodes.part(misled).describe().leader())));
+            if (nodes.part(misled).hasWrongStore() || tries == 3) {
+                return misled;
+            }
+            nodes.otherStores.remove(misled);
+        }
     }
 
     private void putAnotherCluster(MemoryObjectStore store) throws IOException {
