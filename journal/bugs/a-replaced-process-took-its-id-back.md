@@ -7,10 +7,10 @@ The table then served without 30 rows that had been acknowledged as `replicated`
 
 **Cause.** The old process asked to register without end, and was let in once its successor was down. It had never restarted, so its log still counted in a recovery. With the paused replica it made a quorum that lacked the rows.
 
-**Fix.** The controller already lists displaced runs, for their leases. It now never registers one of them, and tells it to start afresh. The new run has an old disk like any other, and does not count until it has caught up.
+**Fix.** The controller already lists displaced runs, for their leases. It now never registers one of them, and tells it to start afresh. The new run has an old disk like any other, and does not count until it has caught up. That [left two ways back](a-removed-or-replaced-process-came-back.md).
 
 **Cost.** A live run that a late registration from another place has displaced now restarts, in the same process.
 
-**What is left.** By reading: the list has the last 128 runs, and a run is not listed if its successor has the same address on a system that gives no place.
+**What is left.** By reading: a run is not listed if its successor has the same address on a system that gives no place.
 
 **Test.** The controller's `SimulationTest.aDisplacedRunDoesNotGetItsIdBackWhenItsSuccessorIsDown` fails without the fix.

@@ -161,7 +161,7 @@ public final class ControlPart implements AutoCloseable {
         }
         link.reportMemory(context.memoryBytes());
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
-        link.start(seated);
+        link.start(seated, joining::markSuperseded);
         link.subscribe(state -> joining.joined(link.clusterId(), state));
         joining.disproved().thenRun(link::abandon);
         joining.start();

@@ -21,6 +21,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.DefinitionsLease;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -487,6 +488,28 @@ class IdentityTest extends ClusterFixture {
                     () -> end.hasPassed() || old.cluster().holdsLease());
             assertThat(old.cluster().holdsLease()).isFalse();
         }
+    }
+
+    @Test
+    void theFolderOfADisplacedRunStaysOutUntilAnOperatorLetsItIn() throws IOException {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.cluster("n4").refresh(soon()));
+        ControlPart old = nodes.part("n4");
+        long oldRun = nodes.runId("n4");
+        Member known = old.cluster().state().members().get("n4");
+        nodes.register(
+                "n4",
+                new Member("n4", oldRun + 1, known.nativeAddress(), "", "", known.roles(), Member.State.UP, false)
+                        .at("elsewhere"));
+        get(old.whenReplaced());
+
+        nodes.kill("n4");
+        nodes.start("n4");
+        assertThat(nodes.part("n4").describe().waitingFor()).contains("another process has taken this node's ID");
+
+        Files.delete(root.resolve("n4/superseded"));
+        get(nodes.cluster("n4").refresh(soon()));
     }
 
     @Test

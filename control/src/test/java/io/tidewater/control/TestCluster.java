@@ -2,6 +2,8 @@ package io.tidewater.control;
 
 import static io.tidewater.spi.testing.Waiting.await;
 
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Identity;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.control.store.RecordStore;
@@ -143,6 +145,16 @@ final class TestCluster implements AutoCloseable {
         Running node = running.remove(id);
         node.node().close();
         return node.part();
+    }
+
+    /** Asks every voter, through a running node, to register a run that does not exist. */
+    void register(String through, Member member) {
+        ControlProtocol.Registration registration = new ControlProtocol.Registration(member, 0, Identity.UNKNOWN);
+        VOTERS.forEach(voter -> get(running.get(through)
+                .node()
+                .context()
+                .peers()
+                .call(voter, ControlProtocol.REGISTER, registration, 30_000)));
     }
 
     /** From now on one node dials another, a voter, at this address. */

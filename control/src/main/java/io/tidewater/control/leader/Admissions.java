@@ -26,6 +26,8 @@ final class Admissions {
     /** An applicant repeats its request more often than this. */
     private static final long FORGET_AFTER_MILLIS = 3_000;
 
+    private static final String LOST_ID = "node %s to start afresh, since this process has lost its ID";
+
     private record Applicant(ControlProtocol.Registration registration, long heardAtMillis) {}
 
     private final List<String> voters;
@@ -61,6 +63,9 @@ final class Admissions {
         if (misfit != null) {
             return misfit;
         }
+        if (hasLostId(registration, state)) {
+            return LOST_ID.formatted(applicant.id());
+        }
         Member known = state.members().get(applicant.id());
         if (known != null && !known.nativeAddress().equals(applicant.nativeAddress()) && !roster.isDown(known.id())) {
             return "the other node called %s, at %s, to stop".formatted(known.id(), known.nativeAddress());
@@ -85,7 +90,7 @@ final class Admissions {
                     .formatted(nodeId, identity.livedIn(), incarnation);
         }
         if (isDisplaced(registration, ledger)) {
-            return "node %s to start afresh, since another process has had its ID".formatted(nodeId);
+            return LOST_ID.formatted(nodeId);
         }
         long logIncarnation = registration.logIncarnation();
         if (logIncarnation != 0 && logIncarnation != incarnation && !ledger.logsDiscarded()) {
@@ -95,8 +100,23 @@ final class Admissions {
         return null;
     }
 
-    /** Such a run takes its logs for current, while another may have acknowledged rows in its name. A new run does not. */
-    static boolean isDisplaced(ControlProtocol.Registration registration, Ledger ledger) {
+    /**
+     * Such a run takes its logs for current, while another may have acknowledged rows in its name. A new run does not. The
+     * ledger forgets runs, so it is also enough that a later state than the run's own lacks it.
+     */
+    static boolean hasLostId(ControlProtocol.Registration registration, ControlState state) {
+        Member run = registration.member();
+        Member known = state.members().get(run.id());
+        boolean isOvertaken = registration.shownInVersion() != 0
+                && registration.shownInVersion() < state.version()
+                && registration.identity().livedIn() == state.incarnation()
+                && !registration.identity().isOfAnotherCluster(state.ledger().clusterId());
+        // At the same place, it is the registered run that has ended.
+        boolean isLacking = known == null || (known.runId() != run.runId() && !hasEnded(known, run));
+        return isDisplaced(registration, state.ledger()) || (isOvertaken && isLacking);
+    }
+
+    private static boolean isDisplaced(ControlProtocol.Registration registration, Ledger ledger) {
         return ledger.displaced().runIds().contains(registration.member().runId());
     }
 

@@ -147,8 +147,19 @@ public final class Controller {
             planWanted = true;
             obstacle = Objects.requireNonNullElse(waitingFor, "the controller to record this node's registration");
         }
-        boolean isOver = isReplaced(registration.identity()) || Admissions.isDisplaced(registration, state.ledger());
-        return Answer.waiting(obstacle).withVerdict(isOver ? Answer.Verdict.REPLACED : Answer.Verdict.NONE);
+        return Answer.waiting(obstacle).withVerdict(verdictOn(registration));
+    }
+
+    private Answer.Verdict verdictOn(ControlProtocol.Registration registration) {
+        if (isReplaced(registration.identity())) {
+            return Answer.Verdict.REPLACED;
+        }
+        if (!Admissions.hasLostId(registration, state)) {
+            return Answer.Verdict.NONE;
+        }
+        return state.members().containsKey(registration.member().id())
+                ? Answer.Verdict.SUPERSEDED
+                : Answer.Verdict.REPLACED;
     }
 
     private boolean isReplaced(Identity node) {

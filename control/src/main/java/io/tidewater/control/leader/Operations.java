@@ -49,7 +49,8 @@ record Operations(Draft draft, Roster roster, List<String> voters) {
         if (voters.contains(nodeId)) {
             return invalid("Node %s is a voter. Start a replacement under the same ID instead".formatted(nodeId));
         }
-        if (!draft.members().containsKey(nodeId)) {
+        Member member = draft.members().get(nodeId);
+        if (member == null) {
             return draft.ledger().removed().contains(nodeId) ? null : noSuchNode(nodeId);
         }
         long replicas = draft.tables().values().stream()
@@ -68,7 +69,11 @@ record Operations(Draft draft, Roster roster, List<String> voters) {
             return invalid("Node %s is running. Stop it first".formatted(nodeId));
         }
         draft.members().remove(nodeId);
-        draft.setLedger(draft.ledger().withDraining(nodeId, false).withRemoved(nodeId));
+        // A node that is down may only hang.
+        draft.setLedger(draft.ledger()
+                .withDraining(nodeId, false)
+                .withRemoved(nodeId)
+                .withDisplaced(draft.ledger().displaced().withRemoved(member.runId())));
         return null;
     }
 

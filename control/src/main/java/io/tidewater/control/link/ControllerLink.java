@@ -135,7 +135,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
     }
 
-    public void start(CompletableFuture<Identity> mayRegister) {
+    /** @param onSuperseded runs before this run ends for having lost its ID to another process. If it fails, the run stays, and out */
+    public void start(CompletableFuture<Identity> mayRegister, Runnable onSuperseded) {
         peers.serve(ControlProtocol.SYNC_WITH_DETOURS, this::sync);
         peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
@@ -145,7 +146,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         peers.serve(
                 ControlProtocol.HEARSAY, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
         applier.execute(this::askAround);
-        mayRegister.thenAcceptAsync(this::register, applier);
+        mayRegister.thenAcceptAsync(identity -> register(identity, onSuperseded), applier);
         renewer.start();
     }
 
@@ -560,19 +561,23 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    private void register(Identity atStart) {
-        Identity identity = atStart.memberOf(published);
+    private void register(Identity atStart, Runnable onSuperseded) {
+        ControlState known = published;
+        Identity identity = atStart.memberOf(known);
         CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
         try {
             if (waitingFor() != null) {
                 attempt = voters.ask(
                                 ControlProtocol.REGISTER,
-                                new ControlProtocol.Registration(self, logIncarnation.getAsLong(), identity),
+                                new ControlProtocol.Registration(
+                                        self, logIncarnation.getAsLong(), identity, known.version()),
                                 FORGOTTEN_MILLIS)
                         .thenAccept(answer -> {
                             waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor);
                             if (answer.verdict() == Answer.Verdict.REPLACED) {
                                 replaced.complete(null);
+                            } else if (answer.verdict() == Answer.Verdict.SUPERSEDED) {
+                                giveWay(onSuperseded);
                             }
                         });
             }
@@ -580,7 +585,17 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             waitingFor = "this node to be able to read its logs: " + e.getMessage();
         }
         long pauseMillis = waitingFor() == null ? Math.max(500, registerEveryMillis) : registerEveryMillis;
-        attempt.thenRun(() -> applier.schedule(() -> register(atStart), pauseMillis, TimeUnit.MILLISECONDS));
+        attempt.thenRun(
+                () -> applier.schedule(() -> register(atStart, onSuperseded), pauseMillis, TimeUnit.MILLISECONDS));
+    }
+
+    private void giveWay(Runnable onSuperseded) {
+        try {
+            onSuperseded.run();
+            replaced.complete(null);
+        } catch (RuntimeException e) {
+            waitingFor = "an operator to stop this node, since another process has taken its ID: " + e.getMessage();
+        }
     }
 
     private boolean await(BooleanSupplier condition, Deadline deadline) {

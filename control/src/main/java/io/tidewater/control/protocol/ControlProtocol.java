@@ -58,8 +58,16 @@ public final class ControlProtocol {
         }
     }
 
-    /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
-    public record Registration(Member member, long logIncarnation, Identity identity) {}
+    /**
+     * @param logIncarnation that of the partition logs on the node's disk, or 0 if it has none
+     * @param shownInVersion the latest state that this run has seen itself in, or 0
+     */
+    public record Registration(Member member, long logIncarnation, Identity identity, long shownInVersion) {
+        /** Of a run that has not been a member. */
+        public Registration(Member member, long logIncarnation, Identity identity) {
+            this(member, logIncarnation, identity, 0);
+        }
+    }
 
     /** {@code incarnation} is that of the sender's state, or 0 if it has none. */
     public record Request(long id, Command command, long incarnation) {

@@ -43,7 +43,7 @@ public record Ledger(
     public record Pending(long requestId, Command.Edit edit) {}
 
     /**
-     * The latest runs that lost their node's ID to a run at another place. They may be alive, and are never members again.
+     * The latest runs that lost their node's ID to a run at another place, or were removed. They may be alive, and are never members again.
      *
      * @param mayServe whether one of them may still hold a lease
      */
@@ -58,6 +58,11 @@ public record Ledger(
                             .limit(MAX_RUNS)
                             .toList(),
                     true);
+        }
+
+        /** The operator vouches that it serves no more, so no edit waits for its lease. */
+        public Displaced withRemoved(long runId) {
+            return new Displaced(with(runId).runIds, mayServe);
         }
     }
 

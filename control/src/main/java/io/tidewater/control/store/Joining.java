@@ -41,6 +41,9 @@ public final class Joining implements AutoCloseable {
     /** A wrong store stays wrong until someone acts, and each attempt costs requests. */
     private static final long MAX_REFUSED_PAUSE_MILLIS = 30_000;
 
+    private static final String SUPERSEDED =
+            "another process has taken this node's ID; stop this one, or delete the file superseded in node.dir to let it take the ID back";
+
     private final ObjectStore store;
     private final Supplier<DurableTables> tables;
     private final Peers peers;
@@ -106,7 +109,17 @@ public final class Joining implements AutoCloseable {
 
     /** Null once the node may go on. */
     public @Nullable String waitingFor() {
-        return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
+        if (proved.isDone()) {
+            return null;
+        }
+        return file.isSuperseded()
+                ? "an operator, since " + SUPERSEDED
+                : "proof that this node has the cluster's object store (%s)".formatted(trouble);
+    }
+
+    /** Keeps every later run from this folder out, until an operator says otherwise. */
+    public void markSuperseded() {
+        file.markSuperseded();
     }
 
     /**
@@ -210,6 +223,9 @@ public final class Joining implements AutoCloseable {
     }
 
     private Identity prove() {
+        if (file.isSuperseded()) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, SUPERSEDED);
+        }
         boolean holds = hasProof() && proof.stillHolds();
         // A folder of 0.3.0 lacks the voters' names for the store, so in an outage its node joins in doubt.
         contradicted =

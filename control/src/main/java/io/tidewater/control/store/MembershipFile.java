@@ -20,8 +20,12 @@ final class MembershipFile {
 
     private final Path path;
 
+    /** Only its presence counts, so that an operator can delete it. */
+    private final Path superseded;
+
     MembershipFile(Path nodeDirectory) {
         this.path = nodeDirectory.resolve("membership");
+        this.superseded = nodeDirectory.resolve("superseded");
     }
 
     /** A damaged file counts as none, so the proof is made again. */
@@ -36,11 +40,23 @@ final class MembershipFile {
     }
 
     void write(Content content) {
+        write(path, Records.toBytes(content));
+    }
+
+    boolean isSuperseded() {
+        return Files.exists(superseded);
+    }
+
+    void markSuperseded() {
+        write(superseded, new byte[0]);
+    }
+
+    private static void write(Path file, byte[] bytes) {
         try {
-            Files.createDirectories(path.getParent());
-            CheckedFile.write(path, Records.toBytes(content));
+            Files.createDirectories(file.getParent());
+            CheckedFile.write(file, bytes);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + path, e);
+            throw new UncheckedIOException("Cannot write " + file, e);
         }
     }
 }

@@ -150,9 +150,12 @@ final class Simulation {
     }
 
     void register(Member member, Consumer<Answer> answered) {
+        register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN), answered);
+    }
+
+    void register(ControlProtocol.Registration registration, Consumer<Answer> answered) {
         messages += 2;
-        toLeader(leader ->
-                answered.accept(leader.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN))));
+        toLeader(leader -> answered.accept(leader.register(registration)));
     }
 
     void kill(String id) {

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.control.Tables;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Identity;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
@@ -179,6 +181,53 @@ class SimulationTest {
         cluster.run(1_000);
 
         assertThat(cluster.state().members().get("n3").runId()).isEqualTo(successor.runId());
+        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.SUPERSEDED);
+    }
+
+    @Test
+    void aDisplacedRunStaysOutAfterTheLedgerHasForgottenIt() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        cluster.settle();
+        Member old = cluster.nodes.get("n3").member;
+        Identity identity = Identity.UNKNOWN.memberOf(cluster.state());
+        long version = cluster.state().version();
+        cluster.kill("n3");
+        for (int run = 1; run <= 130; run++) {
+            cluster.run(10_000);
+            cluster.register(
+                    new Member("n3", old.runId() + run, "at " + run, "", "", old.roles(), Member.State.UP, false));
+        }
+        cluster.run(10_000);
+        assertThat(cluster.state().ledger().displaced().runIds()).doesNotContain(old.runId());
+
+        List<Answer> answers = new ArrayList<>();
+        cluster.register(new ControlProtocol.Registration(old, 0, identity, version), answers::add);
+        cluster.run(1_000);
+        assertThat(cluster.state().members().get("n3").runId()).isNotEqualTo(old.runId());
+        // A leader that has been deposed knows less than the node, and must not end it.
+        cluster.register(new ControlProtocol.Registration(old, 0, identity, Long.MAX_VALUE), answers::add);
+        cluster.run(1_000);
+
+        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.SUPERSEDED, Answer.Verdict.NONE);
+    }
+
+    @Test
+    void aRemovedRunIsNeverAMemberAgain() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+        Member old = cluster.nodes.get("n3").member;
+        cluster.request(new Command.Drain("n3", true));
+        cluster.settle();
+        cluster.kill("n3");
+        cluster.run(10_000);
+        assertThat(cluster.request(new Command.Remove("n3")).refusal()).isNull();
+
+        List<Answer> answers = new ArrayList<>();
+        cluster.register(old, answers::add);
+        cluster.run(1_000);
+
+        assertThat(cluster.state().members()).doesNotContainKey("n3");
         assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.REPLACED);
     }
 
