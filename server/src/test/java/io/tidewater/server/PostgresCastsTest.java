@@ -332,6 +332,15 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
+    void aDoubleThatIsCastToNumericKeepsFifteenDigits() throws SQLException {
+        assertThat(run("SELECT trunc((x * 100)::numeric), round(CAST(y * 100 AS numeric)), round((x > y)::numeric),"
+                        + " round(CASE WHEN x > 0 THEN round((x / 7)::numeric, 6) END::numeric, 5),"
+                        + " round(avg(x / 7) FILTER (WHERE x > 0)::numeric, 5)"
+                        + " FROM (SELECT 4.35::float8 AS x, 0.285::float8 AS y) GROUP BY x, y"))
+                .containsExactly("435|29|1|0.62143|0.62143");
+    }
+
+    @Test
     void aConstantThatIsCastByWayOfTextKeepsItsMeaning() throws SQLException {
         assertThat(run("SELECT '02:00:00 PM'::TEXT::TIME")).containsExactly("14:00:00");
         assertThat(withText("SELECT hex((?::text)::bytea), $1::text", "\\x0105"))

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Strings and untyped parameters have the types that PostgreSQL gives them. */
 class PostgresUntypedValuesTest extends PostgresFixture {
@@ -122,6 +125,70 @@ class PostgresUntypedValuesTest extends PostgresFixture {
             run("INSERT INTO codes VALUES ('07')");
             assertThat(run("SELECT count(*) FROM codes WHERE (code, 1) = ('07', 1)"))
                     .containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT t::date, t::timestamp FROM (VALUES (@)) v(t)                        | 2027-07-05,2027-07-05 10:30:00
+            WITH p AS (SELECT @ AS t) SELECT t::time, t::date FROM p                   | 10:30:00,2027-07-05
+            WITH p AS (SELECT @ AS t) SELECT t::timestamp, t::timestamptz FROM p       | 2027-07-05 10:30:00,2027-07-05 08:30:00+00
+            SELECT t::date, t FROM (VALUES (@)) v(t)                                   | 2027-07-05,2027-07-05 10:30:00+02
+            SELECT t::date, t FROM (SELECT trim(@) AS t) q                             | 2027-07-05,2027-07-05 10:30:00+02
+            SELECT count(t::date) FROM (SELECT @ AS t EXCEPT SELECT '2027-07-05') q    | 1
+            """)
+    void whatIsTextBeforeItIsCastLosesNothing(String sql, String row) throws SQLException {
+        String text = "2027-07-05 10:30:00+02";
+        assertThat(run(sql.replace("@", "'" + text + "'"))).containsExactly(row.replace(',', '|'));
+        for (int type : List.of(Types.OTHER, Types.VARCHAR)) {
+            try (PreparedStatement select = connection.prepareStatement(sql.replace("@", "?"))) {
+                select.setObject(1, text, type);
+                assertThat(rows(select.executeQuery())).containsExactly(row.replace(',', '|'));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"VALUES (?, $1, $1)", "SELECT ?, $1, $1", "SELECT date(?), $1, $1", "VALUES ((?), ($1), ($1))"})
+    void eachColumnThatAParameterIsStoredInGetsAllOfIt(String source) throws SQLException {
+        run("DROP TABLE IF EXISTS stored");
+        run("CREATE TABLE stored (day DATE, ts TIMESTAMP, tz TIMESTAMPTZ)");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO stored " + source)) {
+            insert.setObject(1, "2027-07-05 10:30:00+02", Types.OTHER);
+            insert.executeUpdate();
+        }
+        assertThat(run("FROM stored")).containsExactly("2027-07-05|2027-07-05 10:30:00|2027-07-05 08:30:00+00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO samples (ts, day) VALUES (?, $1::date)",
+                "FROM samples WHERE s LIKE ? OR id = $1::int",
+                "SELECT x::int FROM (VALUES (?)) v(x)",
+                "SELECT coalesce(?, '5')::int"
+            })
+    void aParameterIsNotDescribedByACastOfItsText(String sql) throws SQLException {
+        createSamples(connection);
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("text");
+        }
+    }
+
+    @Test
+    void aWordCountsInAStringThatIsTextBeforeItIsCast() throws SQLException {
+        assertThat(run("SELECT nullif('02:00 PM', '')::time, coalesce('03:00 PM', s)::time FROM (SELECT 'a' AS s)"))
+                .containsExactly("14:00:00|15:00:00");
+    }
+
+    @Test
+    void anAlternativeToADateIsADate() throws SQLException {
+        createSamples(connection);
+        try (PreparedStatement select = connection.prepareStatement(
+                "SELECT coalesce(?, day), greatest(day, $1), $1 - day FROM samples WHERE id = 0")) {
+            select.setObject(1, "2027-07-05 10:30:00+02", Types.OTHER);
+            assertThat(rows(select.executeQuery())).containsExactly("2027-07-05|2027-07-05|1");
         }
     }
 

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param index the value's
  * @param types those that it becomes, the first one first. None is a list or a struct
+ * @param isDirect whether it gets its type where it stands. Else it is text first, and there is no telling what else reads that
  */
-public record MetType(int index, List<String> types, How how) {
+public record MetType(int index, List<String> types, How how, boolean isDirect) {
     public enum How {
         /** The statement casts it, or inserts it. */
         CAST,
@@ -16,11 +17,11 @@ public record MetType(int index, List<String> types, How how) {
         CAST_AS_TEXT,
         /** DuckDB converts it for a function. */
         ARGUMENT,
-        /** It is compared with a value of the type, or is an alternative to one. */
+        /** It is compared with a value of the type. */
         OPERAND,
-        /** It is a value of a column that has its type from others, as in a UNION. */
-        COLUMN,
-        /** It is a subquery's column that is read as text too. */
+        /** It is an alternative to a value of the type, as in a UNION or {@code coalesce}. */
+        ALTERNATIVE,
+        /** It is read as text too. */
         ALSO_TEXT
     }
 }

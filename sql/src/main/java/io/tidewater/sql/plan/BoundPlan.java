@@ -46,6 +46,8 @@ final class BoundPlan {
 
     private final Map<Integer, List<Destination>> castsOfNull = new HashMap<>();
     private final Set<Integer> passedOnAsNull = new HashSet<>();
+    private final Set<Integer> united = new HashSet<>();
+    private final Set<Integer> convertedAtOnce = new HashSet<>();
     private final Set<Integer> blanks;
 
     /**
@@ -95,6 +97,16 @@ final class BoundPlan {
         return passedOnAsNull.contains(use);
     }
 
+    /** Whether the constant is a NULL that has a type by the time that it reaches a set operation. */
+    boolean isUnited(int use) {
+        return united.contains(use);
+    }
+
+    /** Whether the constant itself is converted, and not what is made of it. */
+    boolean isConvertedAtOnce(int use) {
+        return convertedAtOnce.contains(use);
+    }
+
     /** The operator's columns. */
     private List<Flow> operator(JsonNode node) {
         String type = node.path("type").asText();
@@ -104,6 +116,11 @@ final class BoundPlan {
         }
         List<List<Flow>> inputs = all(children).map(this::operator).toList();
         List<Flow> input = inputs.stream().flatMap(List::stream).toList();
+        if (List.of("LOGICAL_UNION", "LOGICAL_EXCEPT", "LOGICAL_INTERSECT").contains(type)) {
+            input.forEach(column -> column.flat().origins().stream()
+                    .filter(castsOfNull::containsKey)
+                    .forEach(united::add));
+        }
         List<Flow> columns = switch (type) {
             case "LOGICAL_PROJECTION" -> expressions(node.path("expressions"), input);
             case "LOGICAL_DUMMY_SCAN" -> List.of(Flow.NONE);
@@ -243,6 +260,7 @@ final class BoundPlan {
                 // DuckDB makes an interval that is compared as it binds.
                 if (nameOfType(typeOf(node)).equals("INTERVAL")) {
                     reach(flow, new Destination(How.CONVERTED, "INTERVAL", false));
+                    convertedAtOnce.addAll(uses);
                 }
                 yield flow;
             }
@@ -253,6 +271,10 @@ final class BoundPlan {
                         node.at("/binding/column_index").asInt());
             case "OPERATOR_CAST" -> {
                 JsonNode value = node.path("children").path(0);
+                if (value.path("type").asText().equals("VALUE_CONSTANT")) {
+                    convertedAtOnce.addAll(
+                            text.usesAt(value.path("query_location").asLong()));
+                }
                 yield convert(expression(value, input), typeOf(value), typeOf(node), isAsked(node));
             }
             case "CASE_EXPR" -> {

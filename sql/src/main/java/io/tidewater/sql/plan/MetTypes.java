@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * a function's argument is bound as its text.
  */
 final class MetTypes {
-    private static final Set<String> UNITING_CALLS =
-            Set.of("row", "struct_pack", "list_value", "greatest", "least", "nullif", "ifnull", "if");
+    private static final Set<String> NESTING_CALLS = Set.of("row", "struct_pack", "list_value");
+    private static final Set<String> CHOOSING_CALLS = Set.of("greatest", "least", "nullif", "ifnull", "if");
     private static final Set<Operator> TAKING_ARGUMENTS =
             EnumSet.of(Operator.ELEMENT, Operator.SLICE, Operator.FIELD, Operator.ARROW, Operator.LAMBDA);
 
@@ -56,6 +57,10 @@ final class MetTypes {
     private final List<Untyped> values;
     /** By use, in the order in which PostgreSQL comes to them. */
     private final Map<Integer, Place> places = new LinkedHashMap<>();
+    /** The uses that are a whole item of a set operation's part. */
+    private final Set<Integer> unitedItems = new HashSet<>();
+    /** The uses that are a whole item of the result, or of an array that is cast. */
+    private final Set<Integer> castItems = new HashSet<>();
     /** The statement with {@code $n} for the use {@code n - 1}, and literals for its own parameters. */
     private final Query numbered;
 
@@ -75,6 +80,7 @@ final class MetTypes {
                 })
                 .rewriteExpressions(this::inPairs);
         visit(numbered);
+        castItems.addAll(itemsOf(numbered));
     }
 
     /**
@@ -111,7 +117,7 @@ final class MetTypes {
             // What functions do with a NULL that reaches them by way of other expressions shows only if it is text.
             Set<Integer> hidden = places.keySet().stream()
                     .filter(use -> isOpen(use) && variants.standInFor(use) == use)
-                    .filter(use -> !plan.has(use) || plan.isPassedOnAsNull(use))
+                    .filter(use -> !plan.has(use) || plan.isPassedOnAsNull(use) || becomesText(plan, use))
                     .collect(Collectors.toSet());
             Optional<BoundPlan> asText = hidden.isEmpty()
                     ? Optional.empty()
@@ -152,7 +158,7 @@ final class MetTypes {
         for (int use : missing) {
             MetType twin = known.get(identity.apply(use));
             if (twin != null) {
-                found.put(use, new MetType(use, twin.types(), twin.how()));
+                found.put(use, new MetType(use, twin.types(), twin.how(), twin.isDirect()));
             }
         }
     }
@@ -161,16 +167,15 @@ final class MetTypes {
     private Optional<MetType> read(int use, int seen, BoundPlan plan, Optional<BoundPlan> asText) {
         Place place = placeOf(use);
         if (place.cast() != null) {
-            return Optional.of(new MetType(use, List.of(nameOf(place.cast())), place.how()));
+            return Optional.of(new MetType(use, List.of(nameOf(place.cast())), place.how(), true));
         }
-        List<Destination> reached = plan.castsOfNull(seen);
-        if (reached.isEmpty()) {
-            reached = Stream.concat(Stream.of(plan), asText.stream())
-                    .flatMap(each -> each.destinationsOf(seen).stream())
-                    .filter(to -> !to.type().equals("TEXT"))
-                    .sorted(Comparator.comparing(Destination::toString))
-                    .toList();
-        }
+        List<Destination> ofText = Stream.concat(Stream.of(plan), asText.stream())
+                .flatMap(each -> each.destinationsOf(seen).stream())
+                .filter(to -> !to.type().equals("TEXT"))
+                .sorted(Comparator.comparing(Destination::toString))
+                .toList();
+        boolean goesOnAsText = becomesText(plan, seen) && !ofText.isEmpty();
+        List<Destination> reached = goesOnAsText || plan.castsOfNull(seen).isEmpty() ? ofText : plan.castsOfNull(seen);
         if (reached.isEmpty()) {
             return Optional.empty();
         }
@@ -178,14 +183,47 @@ final class MetTypes {
                 .flatMap(each -> each.destinationsOf(seen).stream())
                 .map(to -> to.type().equals("TEXT"))
                 .collect(Collectors.toSet());
-        boolean isAlsoText = plan.isPassedOnAsNull(seen) && asTextOrNot.size() > 1;
+        boolean isAlsoText = isOpen(use)
+                ? (plan.isPassedOnAsNull(seen) || goesOnAsText) && asTextOrNot.size() > 1
+                : plan.destinationsOf(seen).stream().anyMatch(to -> to.type().equals("TEXT"));
         How how = switch (reached.getFirst().how()) {
             case CAST -> How.CAST;
             case MET -> How.OPERAND;
-            default -> !isOpen(use) ? How.ARGUMENT : plan.isPassedOnAsNull(seen) ? How.OPERAND : place.how();
+            default -> isOpen(use) ? place.how() : How.ARGUMENT;
         };
-        return Optional.of(new MetType(
-                use, reached.stream().map(Destination::type).distinct().toList(), isAlsoText ? How.ALSO_TEXT : how));
+        List<String> types = reached.stream().map(Destination::type).distinct().toList();
+        if (isAlsoText || (types.size() > 1 && types.contains("TEXT"))) {
+            return Optional.of(new MetType(use, types, How.ALSO_TEXT, false));
+        }
+        if (!goesOnAsText && isDirect(use, seen, plan, reached)) {
+            return Optional.of(new MetType(use, types, how, true));
+        }
+        List<String> all = Stream.concat(types.stream(), ofText.stream().map(Destination::type))
+                .distinct()
+                .toList();
+        return Optional.of(new MetType(use, all, how, false));
+    }
+
+    private static boolean becomesText(BoundPlan plan, int use) {
+        List<Destination> casts = plan.castsOfNull(use);
+        return !casts.isEmpty() && casts.stream().allMatch(to -> to.type().equals("TEXT"));
+    }
+
+    /** As in PostgreSQL, a value that leaves its expression or its SELECT without a type is text. */
+    private boolean isDirect(int use, int seen, BoundPlan plan, List<Destination> reached) {
+        if (reached.stream().anyMatch(to -> to.how() == Destination.How.CAST)) {
+            return reached.size() == 1 && (castItems.contains(use) || (!isOpen(use) && plan.isConvertedAtOnce(seen)));
+        }
+        if (!isOpen(use)) {
+            return plan.isConvertedAtOnce(seen);
+        }
+        return !plan.isPassedOnAsNull(seen) || (unitedItems.contains(use) && plan.isUnited(seen));
+    }
+
+    private static List<Integer> itemsOf(Query block) {
+        return block.body() instanceof Select select
+                ? select.items().stream().map(item -> useOf(item.value())).toList()
+                : List.of();
     }
 
     private Optional<Expr> numberOf(String literal) {
@@ -199,6 +237,13 @@ final class MetTypes {
     /** DuckDB gives all operands of BETWEEN or IN one type. PostgreSQL does so only for a list's plain constants. */
     private Expr inPairs(Expr node) {
         List<Expr> operands = node.children();
+        // To be compared with the empty string is no use of a text's characters.
+        if (Exprs.isCall(node, "nullif")
+                && operands.size() == 2
+                && useOf(operands.getFirst()) >= 0
+                && operands.getLast().equals(Expr.Literal.of(""))) {
+            return Expr.Call.of("trim", operands.getFirst());
+        }
         if (Exprs.isCall(node, "-") && operands.size() == 2) {
             return withTypedTime(operands.getFirst(), operands.getLast()).orElse(node);
         }
@@ -249,10 +294,13 @@ final class MetTypes {
         List<Expr> last =
                 new ArrayList<>(block.orderBy().stream().map(Order::value).toList());
         switch (block.body()) {
-            case Query.SetOperation(String _, List<Query> parts) -> parts.forEach(this::visit);
+            case Query.SetOperation(String _, List<Query> parts) -> {
+                parts.forEach(this::visit);
+                parts.forEach(part -> unitedItems.addAll(itemsOf(part)));
+            }
             case Select select -> {
                 select.from().nodes().forEach(this::visit);
-                select.items().stream().map(Item::value).forEach(item -> visit(item, How.COLUMN));
+                select.items().stream().map(Item::value).forEach(item -> visit(item, How.ALTERNATIVE));
                 Stream.of(select.where(), select.having(), select.qualify())
                         .flatMap(Stream::ofNullable)
                         .forEach(condition -> visit(condition, How.OPERAND));
@@ -271,7 +319,7 @@ final class MetTypes {
             visit(derived.query());
         }
         relation.mapExpressions(expr -> {
-            visit(expr, relation instanceof Relation.Values ? How.COLUMN : How.ARGUMENT);
+            visit(expr, relation instanceof Relation.Values ? How.ALTERNATIVE : How.ARGUMENT);
             return expr;
         });
     }
@@ -288,6 +336,11 @@ final class MetTypes {
         if (node instanceof Expr.Subquery subquery) {
             visit(subquery.query());
         }
+        if (node instanceof Expr.Cast cast) {
+            cast.children().stream()
+                    .filter(list -> Exprs.isOperation(list, Operator.ARRAY) || Exprs.isCall(list, "list_value"))
+                    .forEach(list -> list.children().forEach(element -> castItems.add(useOf(element))));
+        }
         Expr around = node.contains(Expr.Name.class::isInstance) ? node : place.around();
         for (Expr child : node.children()) {
             visit(
@@ -297,7 +350,7 @@ final class MetTypes {
                         when place.cast() != null && nameOf(cast.type()).equals("TEXT") && hasText(child) ->
                             new Place(How.CAST_AS_TEXT, place.cast(), around);
                         case Expr.Cast cast -> new Place(How.CAST, cast.type(), around);
-                        default -> new Place(unites(node) ? How.OPERAND : How.ARGUMENT, null, around);
+                        default -> new Place(howIn(node), null, around);
                     });
         }
     }
@@ -306,11 +359,15 @@ final class MetTypes {
         return useOf(node) >= 0 && values.get(useOf(node)).text() != null;
     }
 
-    private static boolean unites(Expr node) {
+    private static How howIn(Expr node) {
         return switch (node) {
-            case Expr.Operation operation -> !TAKING_ARGUMENTS.contains(operation.operator());
-            case Expr.Call call -> UNITING_CALLS.contains(call.name());
-            default -> node instanceof Expr.Subquery;
+            case Expr.Operation(Operator operator, List<Expr> _)
+            when operator == Operator.COALESCE || operator == Operator.CASE -> How.ALTERNATIVE;
+            case Expr.Operation operation when !TAKING_ARGUMENTS.contains(operation.operator()) -> How.OPERAND;
+            case Expr.Call call when CHOOSING_CALLS.contains(call.name()) -> How.ALTERNATIVE;
+            case Expr.Call call when NESTING_CALLS.contains(call.name()) -> How.OPERAND;
+            case Expr.Subquery _ -> How.OPERAND;
+            default -> How.ARGUMENT;
         };
     }
 
@@ -320,7 +377,7 @@ final class MetTypes {
 
     private boolean isOpen(int use) {
         How how = placeOf(use).how();
-        return !values.get(use).isText() && (how == How.OPERAND || how == How.COLUMN);
+        return !values.get(use).isText() && (how == How.OPERAND || how == How.ALTERNATIVE);
     }
 
     private boolean isCast(int use) {

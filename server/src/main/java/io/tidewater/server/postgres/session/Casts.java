@@ -136,28 +136,45 @@ final class Casts {
                 "%s (%s)".formatted(any ? "IN" : "NOT IN", elements.isEmpty() ? "SELECT NULL WHERE false" : elements));
     }
 
+    /** A cast from {@code first} to {@code last}, whose operand lies from {@code operand} to before {@code end}. */
+    record Rounded(int first, int operand, int end, int last) {}
+
     /**
-     * What stands for a bare {@code numeric} whose cast is all that {@code round} or {@code trunc} is given, as PostgreSQL needs for a
-     * DOUBLE. Three places would round it twice. As text, a DOUBLE has only the digits that it shows.
+     * Null unless the lexeme is a bare {@code numeric} whose cast is all that {@code round} or {@code trunc} is given, as PostgreSQL
+     * needs for a DOUBLE. Three places would round it twice.
      */
-    static @Nullable Span rounded(List<Lexeme> lexemes, int at) {
+    static @Nullable Rounded rounded(List<Lexeme> lexemes, int at) {
         boolean isCall = is(lexemes, at - 1, "as") && is(lexemes, at + 1, ")");
         int last = isCall ? at + 1 : at;
         boolean endsArgument = is(lexemes, last + 1, ")") || is(lexemes, last + 1, ",");
         if (!(is(lexemes, at, "numeric") || is(lexemes, at, "decimal")) || !endsArgument) {
             return null;
         }
-        int first =
-                isCall ? opening(lexemes, last) - 1 : is(lexemes, at - 1, "::") ? operandBefore(lexemes, at - 1) : 0;
+        int first = isCall
+                ? opening(lexemes, last, "(", ")") - 1
+                : is(lexemes, at - 1, "::") ? operandBefore(lexemes, at - 1) : 0;
         boolean isRounded = is(lexemes, first - 1, "(")
                 && (is(lexemes, first - 2, "round") || is(lexemes, first - 2, "trunc"))
                 && (!isCall || is(lexemes, first, "cast"));
-        return isRounded ? new Span(at, last, (isCall ? "TEXT)" : "TEXT") + "::DECIMAL(38,18)") : null;
+        return isRounded ? new Rounded(first, isCall ? first + 2 : first, at - 1, last) : null;
     }
 
-    /** The first lexeme of the name, the call or the parenthesis that ends before this one. */
+    /** As in PostgreSQL, a DOUBLE keeps 15 digits and a REAL 6, which drops the noise of their arithmetic. */
+    static String asNumeric(String operand) {
+        return ("CASE typeof(%1$s) WHEN 'DOUBLE' THEN printf('%%.15g', (%1$s)::DOUBLE)::%2$s"
+                        + " WHEN 'FLOAT' THEN printf('%%.6g', (%1$s)::DOUBLE)::%2$s ELSE (%1$s)::%2$s END")
+                .formatted(operand, "DECIMAL(38,18)");
+    }
+
+    /** The first lexeme of the name, the call, the CASE or the parenthesis that ends before this one. */
     private static int operandBefore(List<Lexeme> lexemes, int end) {
-        int first = is(lexemes, end - 1, ")") ? opening(lexemes, end - 1) : end - 1;
+        if (is(lexemes, end - 1, "end")) {
+            return opening(lexemes, end - 1, "case", "end");
+        }
+        int first = is(lexemes, end - 1, ")") ? opening(lexemes, end - 1, "(", ")") : end - 1;
+        while (is(lexemes, first - 2, ")") && (is(lexemes, first - 1, "filter") || is(lexemes, first - 1, "over"))) {
+            first = opening(lexemes, first - 2, "(", ")");
+        }
         if (is(lexemes, first, "(") && first > 0 && lexemes.get(first - 1).isName()) {
             first--;
         }
@@ -167,11 +184,11 @@ final class Casts {
         return first;
     }
 
-    /** Negative if the parenthesis opens too far back. */
-    private static int opening(List<Lexeme> lexemes, int close) {
+    /** Negative if it opens too far back. */
+    private static int opening(List<Lexeme> lexemes, int close, String opener, String closer) {
         int depth = 0;
         for (int at = close; at >= Math.max(0, close - MAX_OPERAND_LEXEMES); at--) {
-            depth += is(lexemes, at, ")") ? 1 : is(lexemes, at, "(") ? -1 : 0;
+            depth += is(lexemes, at, closer) ? 1 : is(lexemes, at, opener) ? -1 : 0;
             if (depth == 0) {
                 return at;
             }

@@ -24,6 +24,8 @@ final class Dialect implements CatalogRewriter.Context {
             "(?i)::|\\$|\\\\|float|numeric|decimal|\\[]|'\\{" + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final int MAX_PRECISION = 38;
+    /** Copies of copies would grow without bound. */
+    private static final int MAX_COPIED_CHARS = 4_000;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
     private static final int MAX_DEPTH = 200;
 
@@ -116,17 +118,31 @@ final class Dialect implements CatalogRewriter.Context {
         StringBuilder result = new StringBuilder();
         BitSet united = UnitedParameters.placesIn(lexemes);
         int copied = 0;
+        // Where each lexeme ends in the result, if it is copied as it is.
+        int[] ends = new int[lexemes.size()];
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
+            ends[index] = result.length() + lexeme.end() - copied;
+            Casts.Rounded rounded = lexeme.kind() == Lexeme.Kind.WORD ? Casts.rounded(lexemes, index) : null;
+            if (rounded != null && copied <= lexemes.get(rounded.end()).start()) {
+                result.append(sql, copied, lexemes.get(rounded.end()).start());
+                copied = lexemes.get(rounded.end()).start();
+                String operand = result.substring(ends[rounded.operand() - 1]);
+                if (operand.length() <= MAX_COPIED_CHARS) {
+                    result.setLength(ends[rounded.first() - 1]);
+                    result.append(Casts.asNumeric(operand));
+                    index = rounded.last();
+                    copied = lexemes.get(index).end();
+                }
+                continue;
+            }
             Casts.Cast cast = Casts.of(lexemes, index);
             Optional<String> whole = cast == null || lexemes.get(cast.first()).start() < copied
                     ? Optional.empty()
                     : respell(lexeme, cast, statement);
             Casts.Span span = cast != null && whole.isPresent()
                     ? new Casts.Span(cast.first(), cast.last(), whole.get())
-                    : lexeme.kind() == Lexeme.Kind.WORD
-                            ? Casts.rounded(lexemes, index)
-                            : Casts.membership(lexemes, index);
+                    : Casts.membership(lexemes, index);
             if (span != null) {
                 result.append(sql, copied, lexemes.get(span.first()).start())
                         .append(' ')

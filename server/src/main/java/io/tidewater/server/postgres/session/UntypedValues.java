@@ -2,6 +2,7 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.session.Places.Place;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
@@ -24,13 +25,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a statement's strings and untyped parameters their meanings in PostgreSQL. The SQL service finds the type that each meets, and
- * each becomes a value of that type. One that meets none, or does not spell such a value, stays as it is.
+ * each becomes a value of that type. One that meets none, or does not spell such a value, stays as it is. One that is text before it
+ * meets a type loses nothing of what it says.
  */
 final class UntypedValues {
     /** See {@link io.tidewater.spi.sql.SqlService#findTypes}. */
@@ -44,6 +48,7 @@ final class UntypedValues {
     }
 
     private static final List<String> DAYS = List.of("DATE", "TIMESTAMP", "TIMESTAMPTZ");
+    private static final Pattern IN_UTC = Pattern.compile("[\\d-]++[T ]\\d\\d:\\d\\d:[\\d.]++\\+00(:00)?");
 
     /**
      * One string, or one use of a parameter.
@@ -68,6 +73,8 @@ final class UntypedValues {
     private final @Nullable Place[] places;
     private final @Nullable ValueRows rows;
     private final List<Use> uses = new ArrayList<>();
+    /** By a parameter's index, how often the statement names it. */
+    private final Map<Integer, Long> counts;
 
     /** @param given the values as the client sent them, before their arrays were unrolled. There are none if it is only described */
     UntypedValues(Unrolled statement, List<@Nullable Object> given, boolean isDescribed) {
@@ -79,9 +86,9 @@ final class UntypedValues {
         lexemes = mayHaveAny ? Lexer.all(statement.sql()) : List.of();
         places = Places.of(lexemes);
         rows = !lexemes.isEmpty() && lexemes.getFirst().is("insert") ? ValueRows.of(lexemes) : null;
-        Map<String, Long> counts = lexemes.stream()
+        counts = lexemes.stream()
                 .filter(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
-                .collect(Collectors.groupingBy(Lexeme::value, Collectors.counting()));
+                .collect(Collectors.groupingBy(lexeme -> lexeme.parameterNumber() - 1, Collectors.counting()));
         for (int at = 0; at < lexemes.size(); at++) {
             Lexeme lexeme = lexemes.get(at);
             if (lexeme.kind() == Lexeme.Kind.STRING) {
@@ -97,7 +104,7 @@ final class UntypedValues {
                 } else if (text != null && Parameters.castFor(oid).isEmpty()) {
                     consider(
                             new Use(at, index, text, Spelling.of(text), oid != Parameters.UNSPECIFIED),
-                            counts.getOrDefault(lexeme.value(), 0L) > 1);
+                            counts.getOrDefault(index, 0L) > 1);
                 }
             }
         }
@@ -137,17 +144,13 @@ final class UntypedValues {
         return new Unrolled(sql, statement.declaredOids(), values, statement.compared());
     }
 
-    /** Gives each open parameter the type of its first use that has one, unless any use is text. */
+    /** Gives each open parameter the type of its first use, if all its uses have one and none is text. */
     SqlService.Description withParameterTypes(SqlService.Description described, Finder finder) {
-        Map<Integer, String> types = new HashMap<>();
-        find(finder)
-                .forEach((use, met) -> types.merge(
-                        use.parameter(),
-                        met.how() == How.ALSO_TEXT ? "TEXT" : met.types().getFirst(),
-                        (first, next) -> next.equals("TEXT") ? next : first));
+        Map<Integer, String> types =
+                firstTypes(find(finder), (_, met) -> !met.types().contains("TEXT"));
         List<ResultColumn> parameters = new ArrayList<>(described.parameters());
         types.forEach((index, type) -> {
-            if (index >= 0 && index < parameters.size() && PostgresType.withSqlName(type) != PostgresType.TEXT) {
+            if (index < parameters.size() && PostgresType.withSqlName(type) != PostgresType.TEXT) {
                 parameters.set(index, new ResultColumn(parameters.get(index).name(), type, ColumnType.TEXT, false));
             }
         });
@@ -242,20 +245,43 @@ final class UntypedValues {
     /** By lexeme. */
     private Map<Integer, Constant> constants(Map<Use, MetType> found) {
         Map<Integer, Constant> constants = new HashMap<>();
-        Map<Integer, String> firstTypes = new HashMap<>();
+        Map<Integer, String> firstTypes = firstTypes(
+                found,
+                (use, met) -> use.text() != null
+                        && !use.isText()
+                        && DAYS.contains(met.types().getFirst())
+                        && typeFor(use, use.text(), met).equals(met.types().getFirst()));
         found.forEach((use, met) -> {
             String text = use.text();
             if (text == null) {
                 return;
             }
             String own = typeFor(use, text, met);
-            boolean followsFirst =
-                    use.parameter() >= 0 && !use.isText() && DAYS.contains(own) && met.how() != How.CAST_AS_TEXT;
-            String type = followsFirst ? firstTypes.computeIfAbsent(use.parameter(), _ -> own) : own;
+            String type = firstTypes.getOrDefault(use.parameter(), own);
             constantFor(use, text, met, type, !type.equals(own))
                     .ifPresent(constant -> constants.put(use.at(), constant));
         });
         return constants;
+    }
+
+    /**
+     * By its index, the type of a parameter's first use. In PostgreSQL that holds for the others, but not if a function or an INSERT's
+     * column takes the parameter. So each use must be compared, united or cast where it stands, and pass the test.
+     */
+    private Map<Integer, String> firstTypes(Map<Use, MetType> found, BiPredicate<Use, MetType> test) {
+        Map<Integer, String> types = new HashMap<>();
+        Map<Integer, Long> passed = new HashMap<>();
+        found.forEach((use, met) -> {
+            boolean isPlain = met.how() == How.OPERAND
+                    || met.how() == How.ALTERNATIVE
+                    || (met.how() == How.CAST && places[use.at()] == Place.CAST);
+            if (use.parameter() >= 0 && met.isDirect() && isPlain && test.test(use, met)) {
+                types.putIfAbsent(use.parameter(), met.types().getFirst());
+                passed.merge(use.parameter(), 1L, Long::sum);
+            }
+        });
+        types.keySet().removeIf(index -> !Objects.equals(passed.get(index), counts.get(index)));
+        return types;
     }
 
     /** On every interface, a parameter that is compared with a date keeps its time of day. */
@@ -277,20 +303,28 @@ final class UntypedValues {
         if (value == null) {
             // In a row DuckDB would make text of the other side.
             boolean needsCast = place == Place.FIELD
+                    && met.isDirect()
                     && met.how() == How.OPERAND
                     && PostgresType.withSqlName(type) != PostgresType.TEXT;
             return needsCast ? Optional.of(new Constant(text, type)) : Optional.empty();
         }
-        if (met.how() == How.ALSO_TEXT && spelling != Spelling.BYTES) {
-            if (use.isMisread()) {
-                throw ambiguous();
+        // The planner would count the offset of a parameter that is only ever compared with times without a zone.
+        boolean isLocal = use.isZonedParameter()
+                && !use.isText()
+                && (met.how() == How.OPERAND || met.how() == How.ALTERNATIVE)
+                && List.of(List.of("TIMESTAMP"), List.of("DATE")).contains(met.types());
+        if (!met.isDirect() && spelling != Spelling.BYTES) {
+            if (isLocal) {
+                return spelling.valueAs("TIMESTAMP", text).map(local -> new Constant(local, ""));
             }
-            return Optional.empty();
+            return whole(use, text, met);
         }
         // One string cannot be spelled for several types, as in '...' BETWEEN day AND tz.
         if (use.parameter() < 0 && met.types().stream().filter(DAYS::contains).count() > 1) {
-            if (spelling.isPlain(text)) {
-                return Optional.empty();
+            if (spelling.isPlain(text)
+                    || !met.types().containsAll(List.of("TIMESTAMP", "TIMESTAMPTZ"))
+                    || IN_UTC.matcher(text).matches()) {
+                return whole(use, text, met);
             }
             throw ambiguous();
         }
@@ -307,6 +341,21 @@ final class UntypedValues {
         }
         boolean isConverted = isCast || met.how() == How.ARGUMENT || place == Place.COMPARED;
         return Optional.of(new Constant(value, isConverted && !isOfEarlierUse ? "" : type));
+    }
+
+    /** A text with all that it says, in words that DuckDB reads rightly. The planner sees to a parameter's words and zone. */
+    private static Optional<Constant> whole(Use use, String text, MetType met) {
+        String unworded = TimeWords.asInPostgres(text);
+        if (!use.isMisread() || (use.parameter() >= 0 && unworded != null)) {
+            return Optional.empty();
+        }
+        if (met.how() == How.ALSO_TEXT) {
+            throw ambiguous();
+        }
+        String type = met.types().getFirst();
+        return Optional.<Object>ofNullable(unworded)
+                .or(() -> use.spelling().valueAs(DAYS.contains(type) ? "TIMESTAMPTZ" : type, text))
+                .map(value -> new Constant(value, ""));
     }
 
     /** @param type what the value is cast to, or empty */
