@@ -26,3 +26,7 @@ parquet.write_table(pyarrow.table({"power": [[{"kw": 1, "kW": 2}]]}), "nested-na
 # What partition_cols=["took"] writes into the folder took=3600.
 jobs = pandas.DataFrame({"took": pandas.to_timedelta([1], unit="h"), "wh": [5]})
 parquet.write_table(pyarrow.Table.from_pandas(jobs).drop_columns("took"), "part-by-duration.parquet")
+times = pyarrow.array([1_799_143_200_123_456_789], "timestamp[ns]")
+parquet.write_table(
+    pyarrow.table({"id": [1], "fine": times, "unwanted": times}), "int96.parquet", use_deprecated_int96_timestamps=True
+)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -96,6 +97,11 @@ final class FolderRecords implements Records {
     @Override
     public Optional<ColumnType> declaredType(int index) {
         return index < folderColumnCount() ? Optional.empty() : file.declaredType(index - folderColumnCount());
+    }
+
+    @Override
+    public Set<String> int96Columns() {
+        return file.int96Columns();
     }
 
     @Override

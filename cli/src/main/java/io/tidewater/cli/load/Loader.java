@@ -106,8 +106,7 @@ public final class Loader {
                     ? "; an earlier run had loaded %,d".formatted(skipped)
                     : "; an earlier release had loaded the rest, as its options read it";
             out.printf("%s: loaded %,d rows%s%n", file, findings.rowCount() - skipped, skipped == 0 ? "" : earlier);
-            survey.cutTimes(findings)
-                    .forEach(column -> out.printf("%s: column %s: times were cut to the microsecond%n", file, column));
+            survey.losses(findings).forEach(loss -> out.printf("%s: %s%n", file, loss));
             records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));
         } catch (UncheckedIOException e) {
             throw e.getCause();

@@ -47,6 +47,7 @@ final class ParquetRecords implements Records {
     /** The nested columns that hold a {@link #FRACTION_TYPE}. */
     private final BitSet lacksZeros = new BitSet();
 
+    private final Set<String> int96Columns = new HashSet<>();
     private final List<String> durations = new ArrayList<>();
     /** If there is one, it is the last column. */
     private FrameMetadata.@Nullable RangeIndex rangeIndex;
@@ -109,7 +110,7 @@ final class ParquetRecords implements Records {
     /** The columns' own names. DuckDB would rename one that differs from another only in letter case. */
     private List<String> readSchema(LoadOptions options) throws SQLException, IOException {
         List<String> columns = new ArrayList<>();
-        try (ResultSet fields = query("SELECT name, num_children, precision FROM parquet_schema(?)")) {
+        try (ResultSet fields = query("SELECT name, num_children, precision, type FROM parquet_schema(?)")) {
             fields.next();
             for (long left = fields.getLong(2); left > 0 && fields.next(); left--) {
                 columns.add(fields.getString(1));
@@ -120,8 +121,10 @@ final class ParquetRecords implements Records {
     }
 
     /** Reads past the current field's own fields, and refuses what DuckDB would change without a word. */
-    private static void checkField(ResultSet fields, String column, LoadOptions options)
-            throws SQLException, IOException {
+    private void checkField(ResultSet fields, String column, LoadOptions options) throws SQLException, IOException {
+        if ("INT96".equals(fields.getString(4))) {
+            int96Columns.add(column);
+        }
         int digits = fields.getInt(3);
         if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
             throw new IOException(
@@ -283,6 +286,11 @@ final class ParquetRecords implements Records {
     }
 
     @Override
+    public Set<String> int96Columns() {
+        return int96Columns;
+    }
+
+    @Override
     public boolean wasDuration(String column) {
         return durations.contains(column);
     }
@@ -305,7 +313,7 @@ final class ParquetRecords implements Records {
             case TEXT -> Form.TEXT;
             case BLOB -> Form.BYTES;
             case INTEGER, BIGINT -> Form.WHOLE;
-            case DECIMAL -> types.get(index).scale() == 0 ? Form.WHOLE : Form.LITERAL;
+            case DECIMAL -> types.get(index).scale() == 0 ? Form.WHOLE : Form.DECIMAL;
             case REAL -> Form.REAL;
             case DOUBLE -> Form.DOUBLE;
             default -> Form.LITERAL;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ interface Records extends AutoCloseable {
         LITERAL,
         /** A Parquet integer, which no column may round. */
         WHOLE,
+        /** A Parquet decimal with digits after its point. */
+        DECIMAL,
         /** A Parquet float, in its shortest spelling. */
         REAL,
         /** A Parquet double, in its shortest spelling. */
@@ -35,7 +38,7 @@ interface Records extends AutoCloseable {
         BYTES;
 
         boolean isLiteral() {
-            return this == LITERAL || this == WHOLE || this == REAL || this == DOUBLE;
+            return this == LITERAL || this == WHOLE || this == DECIMAL || this == REAL || this == DOUBLE;
         }
     }
 
@@ -84,6 +87,11 @@ interface Records extends AutoCloseable {
     /** Whether the file says that a column, which it need not hold itself, was one of durations. */
     default boolean wasDuration(String column) {
         return false;
+    }
+
+    /** The columns with INT96 times, whose nanoseconds are cut before anything can look at them. */
+    default Set<String> int96Columns() {
+        return Set.of();
     }
 
     /** Whether the file comes from where a comma is usually the decimal mark. */

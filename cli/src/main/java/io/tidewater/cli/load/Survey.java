@@ -95,13 +95,22 @@ final class Survey {
         return new Findings(readings(others), rowCount);
     }
 
-    /** The columns that, read so, lose digits below the microsecond. */
-    List<String> cutTimes(Findings findings) {
+    /** A line for each column that, read so, loses digits. */
+    List<String> losses(Findings findings) {
         return findings.readings().stream()
-                .filter(reading -> sources.get(reading.index()).trials().stream()
-                        .anyMatch(trial -> trial.type.equals(reading.type()) && trial.cutsTimes()))
-                .map(Reading::name)
+                .flatMap(reading ->
+                        lossOf(reading).map(loss -> "column %s: %s".formatted(reading.name(), loss)).stream())
                 .toList();
+    }
+
+    private Optional<String> lossOf(Reading reading) {
+        if (records.int96Columns().contains(records.names().get(reading.index()))) {
+            return Optional.of("INT96 times were cut to the microsecond, if they were finer");
+        }
+        return sources.get(reading.index()).trials().stream()
+                .filter(trial -> trial.type.equals(reading.type()))
+                .flatMap(trial -> trial.loss().stream())
+                .findFirst();
     }
 
     /** Whether a column of a type that another file declares would hold this one's values unchanged, or else refuse them. */

@@ -89,6 +89,7 @@ final class Trial {
     private final List<Doubt> doubts;
     private boolean hasValues;
     private boolean cutsTimes;
+    private boolean roundsDecimals;
 
     /** A trial that is {@code guessing} the type of a new column refuses whatever that type would change or lose. */
     Trial(ColumnType type, boolean guessing) {
@@ -118,7 +119,7 @@ final class Trial {
         boolean intoBytes = type.equals(ColumnType.BLOB);
         return switch (form) {
             case FIELD, STRING -> Spellings.standard(field, type, convention);
-            case LITERAL, WHOLE, REAL, DOUBLE -> intoBytes ? null : field;
+            case LITERAL, WHOLE, DECIMAL, REAL, DOUBLE -> intoBytes ? null : field;
             case TEXT ->
                 intoBytes
                         ? Base64.getEncoder().encodeToString(field.getBytes(UTF_8))
@@ -147,6 +148,7 @@ final class Trial {
             doubts.forEach(doubt -> doubt.see(field, row));
         }
         cutsTimes = cutsTimes || (isTime() && BELOW_MICROS.matcher(field).find());
+        roundsDecimals = roundsDecimals || (form == Records.Form.DECIMAL && isFloat() && !survivesFloat(field));
         String earlier = null;
         for (Convention convention : conventions) {
             String standard = misspelled.contains(convention) ? null : standard(field, form, type, convention);
@@ -180,6 +182,7 @@ final class Trial {
         }
         hasValues |= later.hasValues;
         cutsTimes |= later.cutsTimes;
+        roundsDecimals |= later.roundsDecimals;
         misspelled.addAll(later.misspelled);
         later.failures.forEach(failures::putIfAbsent);
         disputed = disputed == null ? later.disputed : disputed;
@@ -193,9 +196,16 @@ final class Trial {
         return type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
     }
 
-    /** Whether some time is finer than the microseconds that the type keeps. */
-    boolean cutsTimes() {
-        return cutsTimes;
+    private boolean isFloat() {
+        return type.equals(ColumnType.REAL) || type.equals(ColumnType.DOUBLE);
+    }
+
+    /** In words, the digits that the type does not keep of some value. */
+    Optional<String> loss() {
+        if (roundsDecimals) {
+            return Optional.of("decimals were rounded to the digits of a " + type);
+        }
+        return cutsTimes ? Optional.of("times were cut to the microsecond") : Optional.empty();
     }
 
     private boolean isNumber() {
@@ -301,19 +311,19 @@ final class Trial {
         } catch (IllegalArgumentException e) {
             return e.getMessage();
         }
-        return guessing && type.equals(ColumnType.DOUBLE) && !survivesDouble(standard)
-                ? "it has too many digits"
-                : null;
+        return guessing && type.equals(ColumnType.DOUBLE) && !survivesFloat(standard) ? "it has too many digits" : null;
     }
 
-    /** Whether the nearest DOUBLE has these digits, at its shortest or rounded to as many. */
-    private static boolean survivesDouble(String number) {
-        if (number.length() <= DIGITS_OF_A_DOUBLE) {
+    /** Whether the nearest REAL or DOUBLE has these digits, at its shortest or rounded to as many. */
+    private boolean survivesFloat(String number) {
+        boolean isReal = type.equals(ColumnType.REAL);
+        if (!isReal && number.length() <= DIGITS_OF_A_DOUBLE) {
             return true;
         }
         BigDecimal exact = new BigDecimal(number);
-        double nearest = Double.parseDouble(number);
-        return BigDecimal.valueOf(nearest).compareTo(exact) == 0
+        double nearest = isReal ? Float.parseFloat(number) : Double.parseDouble(number);
+        BigDecimal shortest = isReal ? new BigDecimal(Float.toString((float) nearest)) : BigDecimal.valueOf(nearest);
+        return shortest.compareTo(exact) == 0
                 || new BigDecimal(nearest)
                                 .round(new MathContext(exact.precision(), RoundingMode.HALF_EVEN))
                                 .compareTo(exact)

@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.NodeLogs;
@@ -8,6 +9,7 @@ import io.tidewater.cli.TestCluster;
 import io.tidewater.cli.Tidewater;
 import io.tidewater.client.TidewaterClient;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -187,6 +189,38 @@ class LoadTest {
                     .contains("column fine: times were cut to the microsecond")
                     .doesNotContain("column whole");
         }
+    }
+
+    @Test
+    void aLoadNamesAColumnWhoseNanosecondsItCannotSee() throws IOException {
+        Path file = Files.createDirectory(files.resolve("region=north")).resolve("int96.parquet");
+        try (InputStream bytes = requireNonNull(getClass().getResourceAsStream("/parquet/int96.parquet"))) {
+            Files.copy(bytes, file);
+        }
+
+        assertThat(cluster.command("load", "old_times", file.toString(), "--create", "--skip", "unwanted")
+                        .out())
+                .contains("column fine: INT96 times were cut to the microsecond, if they were finer")
+                .doesNotContain("column unwanted", "column id");
+    }
+
+    @Test
+    void aLoadNamesTheColumnsWhoseDecimalsItRounds() throws IOException, SQLException {
+        Path parquet = files.resolve("amounts.parquet");
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT 1234567.89 AS lost_real, 12345678901234567.89 AS lost_double, 12345678901234567.89 AS kept,
+                      0.1::DECIMAL(20, 20) AS kept_real, 1234567.89::DECIMAL(38, 18) AS kept_double) TO '%s'""".formatted(parquet));
+        }
+        cluster.command(
+                "sql",
+                "CREATE TABLE amounts (lost_real REAL, lost_double DOUBLE, kept DECIMAL(20, 2), kept_real REAL, kept_double DOUBLE)");
+
+        assertThat(cluster.command("load", "amounts", parquet.toString()).out())
+                .contains("column lost_real: decimals were rounded to the digits of a REAL")
+                .contains("column lost_double: decimals were rounded to the digits of a DOUBLE")
+                .doesNotContain("column kept");
     }
 
     private String inFolder(String folder) throws IOException {
