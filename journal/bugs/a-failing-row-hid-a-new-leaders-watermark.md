@@ -12,5 +12,8 @@
 
 **Test.** `StageWatermarksTest.aViewThatFailsInANewLeadersFirstStepRestsAtItsStartRecord`. `expectedFailureOfAFailedViewsWatermarkUnderALaterLeader` shows what is left.
 
-**Dropped on paper.** Halving down to the failing row gives a figure that is high enough, but it can lie inside a batch, which a read there would split. The end of that batch names a row that the view lacks.
-A figure in the manifest is too low if its leader died before saving. That leaves replicating each stage's figure before it is given out, or keeping the ends of batches in data files.
+**Built and undone.** Halving down to the failing row gave the next leader its predecessor's figure. But with the bad row last in a batch of rows 11 to 14, that figure was 13 under both, so a read there would split the batch.
+That trades a `null`, which the manual allows, for a wrong answer. The end of that batch names a row that the view lacks.
+
+**Not built.** A figure in the manifest is too low if its leader died before saving. That leaves replicating each stage's figure before it is given out, or keeping the ends of batches in data files.
+Or the failing leader could enter its figure in the manifest as a cap, which every leader must lift there before it gives a higher one. That changes the manifest, and still leaves `null` if the leader dies first.
