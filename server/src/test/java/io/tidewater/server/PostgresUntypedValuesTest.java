@@ -183,6 +183,41 @@ class PostgresUntypedValuesTest extends PostgresFixture {
     }
 
     @Test
+    void anEarlierCutsColumnsGiveTheTypes() throws SQLException {
+        run("CREATE TABLE replaced (id INTEGER, code TEXT)");
+        run("INSERT INTO replaced VALUES (1, '007')");
+        String select = "SELECT id FROM replaced WHERE (code, id) = ('007', 1)";
+        assertThat(run(select)).containsExactly("1");
+        String cut = run("SHOW tidewater.cut").getFirst();
+        run("ALTER TABLE replaced DROP COLUMN code");
+        run("ALTER TABLE replaced ADD COLUMN code INTEGER");
+        assertThat(run(select)).isEmpty();
+        try (Connection earlier = open(0, "")) {
+            run(earlier, "SET tidewater.at = '%s'".formatted(cut));
+            assertThat(run(earlier, select)).containsExactly("1");
+        }
+    }
+
+    @Test
+    void anInsertsValuesMayHoldSubqueriesAndVolatileCalls() throws SQLException {
+        run("CREATE TABLE counted (id INTEGER, n INTEGER)");
+        run("INSERT INTO counted VALUES (1, 1)");
+        run("INSERT INTO counted VALUES ((SELECT max(id) + 1 FROM counted), (SELECT 'null'::json)),"
+                + " (3, to_json(floor(random())::int))");
+        assertThat(run("SELECT id, coalesce(n, -1) FROM counted ORDER BY id")).containsExactly("1|1", "2|-1", "3|0");
+    }
+
+    @Test
+    void anInvalidTimeDoesNotSpoilTheNext() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement("SELECT date_trunc('hour', ?)")) {
+            select.setObject(1, "2027-13-45 10:30:00", Types.OTHER);
+            assertThat(stateOf(select::executeQuery)).isNotEmpty();
+            select.setObject(1, "2027-07-05 10:30:00+00", Types.OTHER);
+            assertThat(rows(select.executeQuery()).getFirst()).startsWith("2027-07-05 10:00:00");
+        }
+    }
+
+    @Test
     void anAlternativeToADateIsADate() throws SQLException {
         createSamples(connection);
         try (PreparedStatement select = connection.prepareStatement(

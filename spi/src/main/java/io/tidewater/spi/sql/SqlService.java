@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
@@ -50,7 +49,7 @@ public interface SqlService {
      * The types that the statement's {@linkplain Untyped#MARK marked} strings meet, in the order in which PostgreSQL comes to them.
      * Empty if the statement does not bind, or its plan is too large.
      *
-     * @param values those of its parameters. Any that are missing are NULL
+     * @param request its tables have the columns of its {@code at} cut, if it has one. Any parameters that it lacks are NULL
      */
-    Optional<List<MetType>> findTypes(String sql, List<@Nullable Object> values, List<Untyped> untyped, Access access);
+    Optional<List<MetType>> findTypes(QueryRequest request, List<Untyped> untyped, Access access);
 }

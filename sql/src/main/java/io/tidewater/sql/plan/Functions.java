@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /** The functions that users may call, as {@code functions.txt} lists them. */
-final class Functions {
+public final class Functions {
     enum Kind {
         SCALAR,
         VOLATILE,
@@ -33,6 +33,10 @@ final class Functions {
 
     static boolean is(Expr expr, Kind kind) {
         return expr instanceof Expr.Call call && KINDS.get(call.name()) == kind;
+    }
+
+    public static boolean isVolatile(Expr expr) {
+        return is(expr, Kind.VOLATILE);
     }
 
     static boolean hasAggregate(Expr expr) {

@@ -243,12 +243,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public Optional<List<MetType>> findTypes(
-            String sql, List<@Nullable Object> values, List<Untyped> untyped, Access access) {
-        Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
+    public Optional<List<MetType>> findTypes(QueryRequest request, List<Untyped> untyped, Access access) {
+        String sql = request.sql();
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         try {
             return sourceOf(sql, access, deadline)
-                    .flatMap(source -> selects.findTypes(source, values, untyped, access, deadline));
+                    .flatMap(source -> selects.findTypes(source, request, untyped, access, deadline));
         } catch (RuntimeException | StackOverflowError e) {
             TidewaterException failure = toError(e, sql);
             // A plan is larger than its statement, which may still run.

@@ -21,6 +21,7 @@ import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Functions;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Definitions;
@@ -237,7 +238,19 @@ final class Inserts {
         if (!value.contains(Inserts::mayMakeJson)) {
             return Operator.IS_NULL.of(value);
         }
-        // JSON's null is a value, which a cast rightly makes NULL.
+        // DuckDB takes neither in TRY, so the value is computed outside it.
+        if (value.contains(node -> node instanceof Expr.Subquery || Functions.isVolatile(node))) {
+            Query row = Query.of(Select.of(List.of(new Item(value, "inserted")), new Relation.None(), null));
+            Item test = Item.of(isNullOrJsonNull(Expr.Name.of("inserted"), type));
+            Relation from = new Relation.Derived(row, Relation.Alias.of("computed"));
+            return new Expr.Subquery(
+                    Expr.Subquery.Form.SCALAR, Query.of(Select.of(List.of(test), from, null)), null, null);
+        }
+        return isNullOrJsonNull(value, type);
+    }
+
+    /** JSON's null is a value, which a cast rightly makes NULL. */
+    private static Expr isNullOrJsonNull(Expr value, String type) {
         return Operator.CASE.of(
                 Operator.EQUAL.of(Expr.Call.of("typeof", value), Expr.Literal.of("JSON")),
                 Operator.COALESCE.of(

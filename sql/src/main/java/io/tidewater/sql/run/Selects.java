@@ -1,8 +1,10 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -292,16 +294,34 @@ final class Selects {
                 statement, sources(statement, entries, table -> table.schema().version(), deadline), deadline);
     }
 
-    /** Under the tables' current schemas. */
     Optional<List<MetType>> findTypes(
-            Typed source, List<@Nullable Object> values, List<Untyped> untyped, Access access, Deadline deadline) {
+            Typed source, QueryRequest request, List<Untyped> untyped, Access access, Deadline deadline) {
         ParsedSelect statement = expandViews(source.statement(), access, deadline);
         Map<String, Source> sources = sources(
                 statement,
                 lookUp(statement, access, deadline),
-                table -> table.schema().version(),
+                table -> schemaVersionAt(table, request, deadline),
                 deadline);
-        return planner.findTypes(statement, sources, values, untyped, source.types(), deadline);
+        return planner.findTypes(statement, sources, request.params(), untyped, source.types(), deadline);
+    }
+
+    private int schemaVersionAt(TableDefinition table, QueryRequest request, Deadline deadline) {
+        int current = table.schema().version();
+        if (request.at().isEmpty()) {
+            return current;
+        }
+        // A write's token names no schema, so its cut must be chosen.
+        return request.at().stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == table.id())
+                .map(Cut::schemaVersion)
+                .max(Integer::compare)
+                .filter(version -> version <= current
+                        && request.at().stream().allMatch(token -> token.marks().isEmpty()))
+                .orElseGet(() -> deadline.await(
+                                readers.cuts().get().choose(table.id(), request.after(), request.at(), false, deadline))
+                        .cut()
+                        .schemaVersion());
     }
 
     /** The caller's own rights count for all that a view reads. */

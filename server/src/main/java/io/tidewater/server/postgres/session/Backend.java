@@ -38,7 +38,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a session's reads and writes to the node's services, at the right cut and level. */
-final class Backend implements UntypedValues.Finder {
+final class Backend {
     private static final int MAX_PENDING_WRITES = 8_192;
 
     /** Work that has the statement's deadline is given a moment longer, since its own error says more. */
@@ -83,45 +83,88 @@ final class Backend implements UntypedValues.Finder {
         String text = isRead ? dialect.query(flat) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(sql, () -> {
             UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
-            String typed = untyped.convert(this).sql();
+            Typing typing = new Typing(List.of(), deadline(), new CompletableFuture<>());
+            String typed = untyped.convert(typing).sql();
             return untyped.withParameterTypes(
-                    services.workers().await(() -> services.sql().describe(typed, access)), this);
+                    services.workers().await(() -> services.sql().describe(typed, access)), typing);
         }));
         known.description = dialect.wasTimeless() ? found : null;
         known.version = version;
         return found;
     }
 
-    @Override
-    public Optional<List<MetType>> findTypes(
-            String sql, List<@Nullable Object> values, List<Untyped> untyped, String signature) {
-        Access access = session.access();
-        Translations.Known known = translations.ofMarked(sql, signature);
-        long version = version();
-        if (known.types == null || known.version != version) {
-            known.types = services.workers()
-                    .await(() -> services.sql().findTypes(sql, values, untyped, access))
+    /** Finds the types of one statement's values, at its cut and within its time. */
+    private final class Typing implements UntypedValues.Finder {
+        private final List<Token> at;
+        private final Deadline deadline;
+        private final CompletableFuture<Void> cancel;
+
+        Typing(List<Token> at, Deadline deadline, CompletableFuture<Void> cancel) {
+            this.at = at;
+            this.deadline = deadline;
+            this.cancel = cancel;
+        }
+
+        Unrolled convert(Unrolled statement, List<@Nullable Object> parameters) {
+            return Errors.whileReading(() -> new UntypedValues(statement, parameters, false).convert(this));
+        }
+
+        @Override
+        public Optional<List<MetType>> findTypes(
+                String sql, List<@Nullable Object> values, List<Untyped> untyped, String signature) {
+            Access access = session.access();
+            Translations.Known known = translations.ofMarked(sql, schemas() + signature);
+            long version = version();
+            if (known.types != null && known.version == version) {
+                return Optional.of(known.types);
+            }
+            QueryRequest request = request(sql, values, at, deadline);
+            Optional<List<MetType>> found = await(() -> services.sql().findTypes(request, untyped, access));
+            // A time that meets no type may just be invalid, which the next one need not be.
+            long times = untyped.stream().filter(Untyped::isTime).count();
+            known.types = found.filter(types -> types.stream()
+                                    .filter(met -> untyped.get(met.index()).isTime())
+                                    .count()
+                            == times)
                     .orElse(null);
             known.version = version;
+            return found;
         }
-        return Optional.ofNullable(known.types);
-    }
 
-    @Override
-    public void requireValid(String sql) {
-        Access access = session.access();
-        services.workers().await(() -> services.sql().describe(sql, access));
+        @Override
+        public void requireValid(String sql) {
+            Access access = session.access();
+            await(() -> services.sql().describe(sql, access));
+        }
+
+        /** All of the cut that its tables' columns depend on. */
+        private String schemas() {
+            StringBuilder schemas = new StringBuilder();
+            for (Token token : at) {
+                schemas.append(token.marks());
+                token.cuts().forEach(cut -> schemas.append(List.of(cut.tableId(), cut.schemaVersion())));
+            }
+            return schemas.toString();
+        }
+
+        private <T> T await(Supplier<T> work) {
+            CompletableFuture<T> result = services.workers().query(work);
+            withGrace(deadline).await(CompletableFuture.anyOf(result, cancel));
+            if (cancel.isDone()) {
+                throw Session.cancelled();
+            }
+            return result.join();
+        }
     }
 
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled query = typed(sql, translate(sql.text(), declaredOids, parameters), parameters);
-        QueryResult result = Errors.whileReading(() -> atCut(
-                sql,
-                query.sql(),
-                deadline,
-                (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel)));
+        Unrolled query = translate(sql.text(), declaredOids, parameters);
+        QueryResult result = Errors.whileReading(() -> atCut(sql, query.sql(), deadline, (at, access) -> {
+            Unrolled typed = new Typing(at, deadline, cancel).convert(query, parameters);
+            return execute(request(typed.sql(), typed.values(), at, deadline), access, cancel);
+        }));
         return new Rows(
                 result.head().columns(), () -> explaining(sql, result::next), result::letGo, result::newOutbox, cancel);
     }
@@ -135,16 +178,20 @@ final class Backend implements UntypedValues.Finder {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
         Unrolled written = Unrolled.of(change.sql().text(), declaredOids, parameters);
-        Unrolled flat = typed(change.sql(), written.withSql(dialect.change(written)), parameters);
+        Unrolled flat = written.withSql(dialect.change(written));
         String text = flat.sql();
         if (writes && session.block() != null) {
-            return insertInBlock(change, text, flat.values(), deadline, cancel);
+            return insertInBlock(change, flat, parameters, deadline, cancel);
         }
         List<Token> at = session.variables().at();
         if (change.keyword().equals("insert") && at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }
-        try (QueryResult result = execute(request(text, flat.values(), at, deadline), session.access(), cancel)) {
+        // A view that is being created has no cut.
+        Typing typing = new Typing(change.keyword().equals("insert") ? at : List.of(), deadline, cancel);
+        Unrolled typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
+        try (QueryResult result =
+                execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
             WriteAck ack = result.head().write();
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
@@ -203,13 +250,9 @@ final class Backend implements UntypedValues.Finder {
         return flat.withSql(text);
     }
 
-    private Unrolled typed(Statement.Sql sql, Unrolled statement, List<@Nullable Object> parameters) {
-        return explaining(sql, () -> new UntypedValues(statement, parameters, false).convert(this));
-    }
-
     private String insertInBlock(
             Statement.Change change,
-            String text,
+            Unrolled statement,
             List<@Nullable Object> parameters,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
@@ -218,12 +261,11 @@ final class Backend implements UntypedValues.Finder {
                     "%s cannot run inside a transaction block, since it cannot be rolled back; turn autocommit on"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        SqlService.Insertion insertion = atCut(
-                change.sql(),
-                text,
-                deadline,
-                (at, access) -> services.workers()
-                        .await(() -> services.sql().evaluate(request(text, parameters, at, deadline), access, cancel)));
+        SqlService.Insertion insertion = atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
+            Unrolled typed = new Typing(at, deadline, cancel).convert(statement, parameters);
+            QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
+            return services.workers().await(() -> services.sql().evaluate(request, access, cancel));
+        });
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }
