@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB's bare `numeric` is DECIMAL(18,3). A constant's cast is rewritten, but the parenthesis after those words was taken for a function's.
 
-**Fix.** The words that can stand before an operand are listed. A cast that is all that `round` or `trunc` is given keeps 18 places, since `round(x::numeric, 2)` rounded 1.2349 twice, to 1.24.
+**Fix.** The words that can stand before an operand are listed. A cast that is all that `round` or `trunc` is given keeps 18 places, and 15 digits of a DOUBLE, since `round(x::numeric, 2)` rounded 1.2349 twice, to 1.24.
 
 **What is left.** Any other cast of a column or an expression is DuckDB's, as the manual says. Write `numeric(p, s)`.
 
