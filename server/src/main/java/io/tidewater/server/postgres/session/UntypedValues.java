@@ -314,10 +314,7 @@ final class UntypedValues {
                 && (met.how() == How.OPERAND || met.how() == How.ALTERNATIVE)
                 && List.of(List.of("TIMESTAMP"), List.of("DATE")).contains(met.types());
         if (!met.isDirect() && spelling != Spelling.BYTES) {
-            if (isLocal) {
-                return spelling.valueAs("TIMESTAMP", text).map(local -> new Constant(local, ""));
-            }
-            return whole(use, text, met);
+            return isLocal ? Optional.of(new Constant(value, type)) : whole(use, text, met);
         }
         // One string cannot be spelled for several types, as in '...' BETWEEN day AND tz.
         if (use.parameter() < 0 && met.types().stream().filter(DAYS::contains).count() > 1) {
