@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class Attempt {
     private final AtomicInteger ticksSinceCancel = new AtomicInteger();
     private volatile @Nullable EngineSocket socket;
     private volatile boolean waitsForEngine;
+    private volatile boolean waitsForInput;
     private volatile boolean cancelled;
 
     interface Wait<T> {
@@ -39,7 +41,7 @@ final class Attempt {
 
     /** Whether they may have filled much memory between them. */
     static boolean areHeavy(List<Attempt> attempts) {
-        return attempts.stream().anyMatch(Attempt::isHeavy)
+        return attempts.stream().anyMatch(each -> each.isHeavy() && !each.awaitsFirstRows())
                 || attempts.stream().mapToLong(each -> each.movedBytes.get()).sum() >= HEAVY_BYTES;
     }
 
@@ -64,6 +66,20 @@ final class Attempt {
         } finally {
             waitsForEngine = false;
         }
+    }
+
+    <T> T awaitInput(Supplier<T> input) {
+        waitsForInput = true;
+        try {
+            return input.get();
+        } finally {
+            waitsForInput = false;
+        }
+    }
+
+    /** Its time so far went into planning. A query's last statement waits so for the query's own scans, and is not their rival. */
+    private boolean awaitsFirstRows() {
+        return waitsForInput && movedBytes.get() == 0;
     }
 
     void cancel() {

@@ -254,9 +254,9 @@ final class Execution implements BatchStream {
     }
 
     private void feed(Reply.Wanted wanted, Map<Integer, Feed> feeds, Attempt attempt, EngineSocket socket) {
-        Portion portion = bindings.whileValid(() -> feeds.computeIfAbsent(
+        Portion portion = attempt.awaitInput(() -> bindings.whileValid(() -> feeds.computeIfAbsent(
                         wanted.scan(), _ -> new Feed(wanted, bindings.source(wanted.slot())))
-                .next());
+                .next()));
         attempt.count(portion.batch());
         if (portion.isLast()) {
             feeds.remove(wanted.scan());

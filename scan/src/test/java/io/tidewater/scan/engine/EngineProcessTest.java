@@ -207,6 +207,23 @@ class EngineProcessTest {
     }
 
     @Test
+    void aStatementThatWasSlowToPlanIsNoRivalWhileItWaitsForItsFirstRows() throws IOException {
+        Attempt slow = new Attempt(false);
+        slow.await(() -> {
+            while (!slow.isHeavy()) {
+                slow.tick();
+            }
+            return slow;
+        });
+        assertThat(Attempt.areHeavy(List.of(slow))).isTrue();
+
+        assertThat(slow.awaitInput(() -> Attempt.areHeavy(List.of(slow)))).isFalse();
+
+        slow.count(textRow("x"));
+        assertThat(slow.awaitInput(() -> Attempt.areHeavy(List.of(slow)))).isTrue();
+    }
+
+    @Test
     void aStatementThatHasReadAStreamIsNotRunAgain() {
         Path file = directory.resolve("stream");
         try (Engine.Spool spool = engine.newSpool(TEXT)) {
