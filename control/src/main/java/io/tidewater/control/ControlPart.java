@@ -164,7 +164,7 @@ public final class ControlPart implements AutoCloseable {
         link.start(seated, joining::markSuperseded);
         link.subscribe(state -> joining.joined(link.clusterId(), state));
         joining.disproved().thenRun(link::abandon);
-        joining.start();
+        joining.start(link::hearsController);
         context.metrics()
                 .gauge(
                         "controller_leader",

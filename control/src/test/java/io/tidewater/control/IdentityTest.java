@@ -155,11 +155,6 @@ class IdentityTest extends ClusterFixture {
 
         nodes.start(VOTERS);
 
-        await(
-                "n4 hears of their runs",
-                () -> VOTERS.stream()
-                        .allMatch(id ->
-                                nodes.cluster("n4").state().members().get(id).runId() == nodes.runId(id)));
         await("it doubts", nodes.cluster("n4")::doubtsStore);
         nodes.store.setDown(false);
         get(nodes.part("n4").whenReplaced());

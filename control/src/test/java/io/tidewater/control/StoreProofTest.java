@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,75 @@ class StoreProofTest extends ClusterFixture {
         nodes.start(VOTERS);
 
         await("n4 has joined", this::hasJoined);
+    }
+
+    /** The copy has the cluster's ID and incarnation, and the longer log. */
+    @Test
+    void votersThatComeBackOneByOneFromCopiedFoldersTakeNothingFromTheCopy() throws IOException {
+        rehearseOn(new MemoryObjectStore());
+        nodes.create(Tables.table(12, "rehearsed", 3));
+
+        comeBack(List.of("n1", "n2"));
+        get(nodes.part("n3").whenReplaced());
+        comeBack(List.of("n3"));
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
+    }
+
+    @Test
+    void aNodeThatRunsOnACopyIsNotAdmitted() throws IOException {
+        MemoryObjectStore copy = new MemoryObjectStore();
+        rehearseOn(copy);
+        nodes.otherStores.put("n4", copy);
+        nodes.storeNames.put("n4", "s3://memory/copy");
+        nodes.start("n4");
+        await("n4 has joined the copy", this::hasJoined);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+
+        comeBack(VOTERS);
+
+        await(
+                "n4 is let in or gives up",
+                () -> nodes.part("n4").whenReplaced().isDone()
+                        || nodes.cluster("n1").state().members().containsKey("n4"));
+        assertThat(nodes.current().members()).containsOnlyKeys(VOTERS);
+    }
+
+    @Test
+    void aNodeThatRunsOnFollowsVotersThatComeBackWithAnotherNameForItsStore() {
+        startWithTable();
+        nodes.start("n4");
+        await("n4 has joined", this::hasJoined);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        nodes.kill(VOTERS);
+        VOTERS.forEach(id -> nodes.storeNames.put(id, "the proxy of " + id));
+
+        nodes.start(VOTERS);
+        nodes.create(Tables.table(12, "notes", 3));
+
+        await("n4 hears of it", () -> nodes.cluster("n4").state().tables().containsKey(12L));
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        assertThat(nodes.part("n4").whenReplaced()).isNotDone();
+    }
+
+    private void rehearseOn(MemoryObjectStore copy) throws IOException {
+        startWithTable();
+        await("the store vouches for them", () -> nodes.isVouchedFor("first"));
+        nodes.killAll();
+        for (String id : VOTERS) {
+            nodes.saveDisk(id);
+        }
+        moveVotersTo(copy);
+    }
+
+    private void comeBack(List<String> ids) throws IOException {
+        nodes.kill(ids);
+        for (String id : ids) {
+            nodes.putBackDisk(id);
+            nodes.otherStores.remove(id);
+            nodes.storeNames.remove(id);
+            nodes.start(id);
+        }
     }
 
     private void startWaitingNode() {

@@ -1,5 +1,7 @@
 package io.tidewater.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -16,9 +18,11 @@ import io.tidewater.peers.fanout.TreeFanout;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -121,8 +125,24 @@ public final class SocketPeers implements Peers, AutoCloseable {
 
     @Override
     public synchronized void belongTo(long clusterId) {
-        if (clusterId != 0 && !Objects.equals(hello.clusterId(), clusterId)) {
-            hello = hello.inCluster(clusterId);
+        if (clusterId != 0) {
+            greetWith(hello.inCluster(clusterId));
+        }
+    }
+
+    @Override
+    public synchronized void nameStore(Set<String> storeAddresses) {
+        // A greeting is small, and an address can be a long list of stores.
+        List<String> digests = storeAddresses.stream()
+                .map(address -> UUID.nameUUIDFromBytes(address.getBytes(UTF_8)).toString())
+                .sorted()
+                .toList();
+        greetWith(hello.onStore(digests.isEmpty() ? null : digests));
+    }
+
+    private synchronized void greetWith(Hello next) {
+        if (!next.equals(hello)) {
+            hello = next;
             lines.forEach((line, dialled) -> dialled.connection().greetAgain(hello.to(line.nodeId(), line.lane())));
         }
     }
@@ -151,14 +171,23 @@ public final class SocketPeers implements Peers, AutoCloseable {
         nodes.forEach(nodeId -> hangUp(nodeId, _ -> true));
     }
 
-    /** Addresses are reused, so whoever answers at one may be another node, or one of another cluster. */
+    /** Addresses are reused, so whoever answers at one may be another node, or one of another cluster or on a copy of the store. */
     private void screen(Hello caller, Method<?, ?> method) {
         if (!self.nodeId().equals(caller.callee())) {
             throw refusal("Node %s answers at the address of node %s".formatted(self.nodeId(), caller.callee()));
         }
+        List<String> ownStore = hello.storeNames();
+        List<String> theirStore = caller.storeNames();
+        if (method.reach() != Method.Reach.ALL
+                && ownStore != null
+                && theirStore != null
+                && Collections.disjoint(ownStore, theirStore)) {
+            throw refusal("Nothing proves that nodes %s and %s have the same object store"
+                    .formatted(self.nodeId(), caller.nodeId()));
+        }
         Long own = hello.clusterId();
         Long theirs = caller.clusterId();
-        if (theirs == null || theirs.equals(own) || method.crossesClusters()) {
+        if (theirs == null || theirs.equals(own) || method.reach() != Method.Reach.CLUSTER) {
             return;
         }
         if (own != null) {

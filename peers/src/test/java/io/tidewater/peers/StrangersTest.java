@@ -10,6 +10,7 @@ import io.tidewater.spi.node.Peers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -24,7 +25,10 @@ class StrangersTest {
             Method.of(990, "tell", Method.Lane.CONTROL, String.class, String.class);
     private static final Method<String, String> INTRODUCE = Method.of(
                     991, "introduce", Method.Lane.CONTROL, String.class, String.class)
-            .acrossClusters();
+            .openTo(Method.Reach.STORE);
+    private static final Method<String, String> PROVE = Method.of(
+                    992, "prove", Method.Lane.CONTROL, String.class, String.class)
+            .openTo(Method.Reach.ALL);
 
     private final List<String> heardByB = new CopyOnWriteArrayList<>();
     private List<LoopbackNode> nodes;
@@ -39,7 +43,7 @@ class StrangersTest {
         LoopbackNode.introduce(nodes);
         a = nodes.get(0).context().peers();
         b = nodes.get(1).context().peers();
-        for (Method<String, String> method : List.of(TELL, INTRODUCE)) {
+        for (Method<String, String> method : List.of(TELL, INTRODUCE, PROVE)) {
             b.serve(method, (word, _) -> {
                 heardByB.add(word);
                 return CompletableFuture.completedFuture(word);
@@ -72,6 +76,22 @@ class StrangersTest {
         call("b", INTRODUCE, "introduced");
 
         assertThat(heardByB).containsExactly("neither knows", "one knows", "introduced");
+    }
+
+    @Test
+    void onlyProofsPassBetweenNodesUntilTheyShareANameForTheStore() {
+        a.nameStore(Set.of("gateway a"));
+        call("b", TELL, "one names it");
+        b.nameStore(Set.of("gateway b", "gateway c"));
+
+        a.send("b", TELL, "sent");
+        assertThatThrownBy(() -> call("b", TELL, "called")).hasMessageContaining("same object store");
+        assertThatThrownBy(() -> call("b", INTRODUCE, "introduced")).hasMessageContaining("same object store");
+        call("b", PROVE, "proved");
+        a.nameStore(Set.of("gateway a", "gateway c"));
+        call("b", TELL, "shared");
+
+        assertThat(heardByB).containsExactly("one names it", "proved", "shared");
     }
 
     @Test

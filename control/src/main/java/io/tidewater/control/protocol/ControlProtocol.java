@@ -18,7 +18,7 @@ public final class ControlProtocol {
     /** From a node to any voter, which tells one of another cluster why it stays out. */
     public static final Method<Registration, Answer> REGISTER = Method.of(
                     100, "register", Method.Lane.CONTROL, Registration.class, Answer.class)
-            .acrossClusters();
+            .openTo(Method.Reach.STORE);
 
     /** From a node to any voter. It is repeated, under the same ID, until the answer is final. */
     public static final Method<Request, Answer> REQUEST = Method.of(

@@ -13,11 +13,13 @@ import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +75,7 @@ public final class Joining implements AutoCloseable {
     private long recordedIncarnation;
     private Deadline nextLook = Deadline.afterMillis(0);
 
+    private BooleanSupplier hearsController = () -> false;
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
@@ -85,10 +88,15 @@ public final class Joining implements AutoCloseable {
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
         this.proof = new StoreProof(
-                store, peers, voters, hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of());
+                store,
+                peers,
+                voters,
+                hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of(),
+                () -> proved.isDone() && !proved.isCancelled());
     }
 
-    public void start() {
+    public void start(BooleanSupplier hearsController) {
+        this.hearsController = hearsController;
         thread.start();
     }
 
@@ -187,12 +195,22 @@ public final class Joining implements AutoCloseable {
         }
         try {
             while (!disproved.isDone()) {
-                doubts.acquire();
-                doubts.drainPermits();
-                proveAgain();
+                if (doubts.tryAcquire(MAX_PAUSE_MILLIS, TimeUnit.MILLISECONDS) || isShutOut()) {
+                    doubts.drainPermits();
+                    proveAgain();
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Voters that share no address of the store with this node send it no news, not even of their restarts. */
+    private boolean isShutOut() {
+        try {
+            return !hearsController.getAsBoolean() && proof.isChallenged();
+        } catch (TidewaterException _) {
+            return false;
         }
     }
 
@@ -248,6 +266,9 @@ public final class Joining implements AutoCloseable {
                 requireFitForNewCluster();
             }
             proof.require();
+        }
+        if (contradicted) {
+            peers.nameStore(Set.of());
         }
         return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation(), 0);
     }

@@ -9,15 +9,18 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * a majority of the voters must read it, and the node must read the receipts that they then write. A copy of a store carries
  * objects only one way, so it cannot pass for both. Any two majorities share a voter, so all nodes with a proof share a store.
  * A voter can be given another store, so a proof lasts only while most of them have the settings that it was made with.
+ * For the same reason any two nodes with a lasting proof know a common address of the store, and only such nodes talk.
  * One thread uses it, and calls block.
  */
 final class StoreProof {
@@ -34,12 +38,13 @@ final class StoreProof {
      * Whether a voter sees a probe in the store at this address.
      *
      * @param receipt the nonce of what it has written there since, or {@link #NO_PROBE}
+     * @param isProved whether the voter has a proof of its own
      */
-    record Sighting(boolean seen, long receipt, String storeAddress) {}
+    record Sighting(boolean seen, long receipt, String storeAddress, boolean isProved) {}
 
     private static final Method<Question, Sighting> WITNESS = Method.of(
                     120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class)
-            .acrossClusters();
+            .openTo(Method.Reach.ALL);
 
     /** In place of a probe, it asks for the address alone, which needs no store. */
     private static final long NO_PROBE = 0;
@@ -56,6 +61,7 @@ final class StoreProof {
     private final ObjectStore store;
     private final Peers peers;
     private final List<String> voters;
+    private final BooleanSupplier isProved;
 
     /** By voter, the address under which it has been seen to have this node's store. */
     private final Map<String, String> aliases = new ConcurrentHashMap<>();
@@ -63,11 +69,18 @@ final class StoreProof {
     /** Kept while the node waits for voters, so that waiting costs no writes. */
     private @Nullable Long probe;
 
-    StoreProof(ObjectStore store, Peers peers, List<String> voters, Map<String, String> knownAliases) {
+    StoreProof(
+            ObjectStore store,
+            Peers peers,
+            List<String> voters,
+            Map<String, String> knownAliases,
+            BooleanSupplier isProved) {
         aliases.putAll(knownAliases);
         this.store = store;
         this.peers = peers;
         this.voters = voters;
+        this.isProved = isProved;
+        nameStore();
         peers.serve(
                 WITNESS,
                 (question, _) -> CompletableFuture.supplyAsync(() -> witness(question), Thread::startVirtualThread));
@@ -80,7 +93,7 @@ final class StoreProof {
             receipt = newNonce();
             store.put(keyOf(receipt), FIRST, soon());
         }
-        return new Sighting(seen, receipt, store.address());
+        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean());
     }
 
     private boolean sees(long nonce) {
@@ -94,15 +107,37 @@ final class StoreProof {
 
     /** Whether an earlier proof still holds. It needs no store, and fails with UNAVAILABLE while too few voters answer. */
     boolean stillHolds() {
-        Poll poll = poll(
-                new Question(NO_PROBE, false),
-                ADDRESS_MILLIS,
-                (voter, sighting) -> sighting.storeAddress().equals(store.address())
-                        || sighting.storeAddress().equals(aliases.get(voter)));
+        Poll poll = poll(new Question(NO_PROBE, false), ADDRESS_MILLIS, this::hasKnownAddress);
         if (!poll.carried() && poll.against().isEmpty()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "most voters must be up" + poll.trouble());
         }
+        if (poll.carried()) {
+            nameStore();
+        }
         return poll.carried();
+    }
+
+    /** Whether the proof does not hold, and a voter has proved a store at an unknown address, as none with a typo can. */
+    boolean isChallenged() {
+        Set<String> proved = ConcurrentHashMap.newKeySet();
+        Poll poll = poll(new Question(NO_PROBE, false), ADDRESS_MILLIS, (voter, sighting) -> {
+            if (sighting.isProved()) {
+                proved.add(voter);
+            }
+            return hasKnownAddress(voter, sighting);
+        });
+        return !poll.carried() && poll.against().stream().anyMatch(proved::contains);
+    }
+
+    private boolean hasKnownAddress(String voter, Sighting sighting) {
+        return sighting.storeAddress().equals(store.address())
+                || sighting.storeAddress().equals(aliases.get(voter));
+    }
+
+    private synchronized void nameStore() {
+        Set<String> addresses = new HashSet<>(aliases.values());
+        addresses.add(store.address());
+        peers.nameStore(addresses);
     }
 
     /** Fails with UNAVAILABLE if it cannot tell yet, and with INVALID_REQUEST if the store is wrong. Repeat it after either. */
@@ -116,6 +151,7 @@ final class StoreProof {
                 poll = poll(new Question(nonce, true), 2 * REQUEST_MILLIS, this::takeReceipt);
             }
             requireCarried(poll);
+            nameStore();
         } finally {
             if (isSettled) {
                 probe = null;
@@ -165,6 +201,7 @@ final class StoreProof {
         discard(sighting.receipt());
         if (!sighting.storeAddress().equals(store.address())) {
             aliases.put(voter, sighting.storeAddress());
+            nameStore();
         }
         return true;
     }

@@ -2,6 +2,7 @@ package io.tidewater.core.wire;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lane what a node will use the connection for
  * @param callee the node that a node means to reach
  * @param clusterId a node's cluster, once it knows that
+ * @param storeNames digests of the addresses that a node knows for its object store
  */
 public record Hello(
         int protocolVersion,
@@ -19,29 +21,34 @@ public record Hello(
         @Nullable String secret,
         Method.@Nullable Lane lane,
         @Nullable String callee,
-        @Nullable Long clusterId) {
+        @Nullable Long clusterId,
+        @Nullable List<String> storeNames) {
     private static final int CLIENT_VERSION = 1;
 
     /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
-    private static final int NODE_VERSION = 4;
+    private static final int NODE_VERSION = 5;
 
     static final Method<Hello, Empty> METHOD =
-            Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class).acrossClusters();
+            Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class).openTo(Method.Reach.ALL);
 
     public static Hello ofClient(@Nullable String key) {
-        return new Hello(CLIENT_VERSION, null, key, null, null, null);
+        return new Hello(CLIENT_VERSION, null, key, null, null, null, null);
     }
 
     public static Hello ofNode(String nodeId, @Nullable String secret) {
-        return new Hello(NODE_VERSION, nodeId, secret, null, null, null);
+        return new Hello(NODE_VERSION, nodeId, secret, null, null, null, null);
     }
 
     public Hello to(String node, Method.Lane chosen) {
-        return new Hello(protocolVersion, nodeId, secret, chosen, node, clusterId);
+        return new Hello(protocolVersion, nodeId, secret, chosen, node, clusterId, storeNames);
     }
 
     public Hello inCluster(long id) {
-        return new Hello(protocolVersion, nodeId, secret, lane, callee, id);
+        return new Hello(protocolVersion, nodeId, secret, lane, callee, id, storeNames);
+    }
+
+    public Hello onStore(@Nullable List<String> names) {
+        return new Hello(protocolVersion, nodeId, secret, lane, callee, clusterId, names);
     }
 
     void requireKnownVersion() {

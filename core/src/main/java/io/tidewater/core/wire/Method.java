@@ -7,16 +7,10 @@ import org.jspecify.annotations.Nullable;
  * scans 400, SQL 500, views and search 600, watermarks and forwarding 700, mirrors 800.
  *
  * @param takesDetours whether a node's call may go through a third node while the direct link is broken
- * @param crossesClusters whether a node of another cluster may call it
+ * @param reach which nodes may call it
  */
 public record Method<Q, R>(
-        int id,
-        String name,
-        Lane lane,
-        Codec<Q> request,
-        Codec<R> response,
-        boolean takesDetours,
-        boolean crossesClusters) {
+        int id, String name, Lane lane, Codec<Q> request, Codec<R> response, boolean takesDetours, Reach reach) {
     /** Methods from this ID on are for nodes alone. */
     public static final int FIRST_PEER_ID = 100;
 
@@ -43,18 +37,26 @@ public record Method<Q, R>(
         }
     }
 
+    public enum Reach {
+        /** Nodes with the receiver's store and cluster. */
+        CLUSTER,
+        /** Nodes with the receiver's store. */
+        STORE,
+        ALL
+    }
+
     public Method(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
-        this(id, name, lane, request, response, false, false);
+        this(id, name, lane, request, response, false, Reach.CLUSTER);
     }
 
     /** For work that only one node can do, in calls that need no order and keep nothing for a connection. */
     public Method<Q, R> withDetours() {
-        return new Method<>(id, name, lane, request, response, true, crossesClusters);
+        return new Method<>(id, name, lane, request, response, true, reach);
     }
 
     /** For the calls by which nodes find out whether they belong together. */
-    public Method<Q, R> acrossClusters() {
-        return new Method<>(id, name, lane, request, response, takesDetours, true);
+    public Method<Q, R> openTo(Reach callers) {
+        return new Method<>(id, name, lane, request, response, takesDetours, callers);
     }
 
     public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {

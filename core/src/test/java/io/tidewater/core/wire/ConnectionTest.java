@@ -96,7 +96,8 @@ class ConnectionTest {
     void aNodeOfAnotherProtocolIsRefusedWithBothVersions() {
         int own = Hello.ofNode("n1", "key").protocolVersion();
         for (int other : new int[] {own - 1, own + 1}) {
-            Connection connection = new Connection(network, address, new Hello(other, "n2", "key", null, null, null));
+            Connection connection =
+                    new Connection(network, address, new Hello(other, "n2", "key", null, null, null, null));
 
             assertThat(problemOf(connection.call(ECHO, new Text("x"), 60_000)).message())
                     .contains("protocol %d to nodes, and node n2 speaks %d. Run one release".formatted(own, other));

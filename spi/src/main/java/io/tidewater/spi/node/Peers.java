@@ -2,6 +2,7 @@ package io.tidewater.spi.node;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.wire.Method;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -21,8 +22,14 @@ public interface Peers extends Calls {
     /** Records a node's native {@code host:port}. The controller's client calls this for voters and members. */
     void locate(String nodeId, String address);
 
-    /** Names this node's cluster. From then on, only {@link Method#crossesClusters} calls pass between it and another's nodes. */
+    /** Names this node's cluster. From then on, calls pass between it and another's nodes only as their {@link Method#reach} allows. */
     void belongTo(long clusterId);
+
+    /**
+     * Gives the addresses that are known to lead to this node's object store. Calls pass between nodes that share none only
+     * as their {@link Method#reach} allows. A node that gives none talks to all.
+     */
+    void nameStore(Set<String> storeAddresses);
 
     /** Hears a node's ID when a connection to it breaks or is refused: the first sign of {@code kill -9}. */
     void onDisconnect(Consumer<String> listener);
