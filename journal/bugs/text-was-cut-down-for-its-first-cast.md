@@ -10,4 +10,6 @@
 **Fix.** Only a value that gets its type where it stands is rewritten for it. Any other keeps all that it says, and only a word such as PM is respelled.
 A parameter is described by its uses only if each of them has a type. Leaving every such value alone was tried: the offset then counted in `ts IN (VALUES ($1))`, so a parameter that only meets times without a zone still drops it.
 
-**Tests.** `PostgresUntypedValuesTest.whatIsTextBeforeItIsCastLosesNothing`, `aWordCountsInAStringThatIsTextBeforeItIsCast` and `aParameterIsNotDescribedByACastOfItsText`.
+A failed statement also drops the types that its connection has kept, since an invalid time can meet others than a valid one.
+
+**Tests.** `PostgresUntypedValuesTest.whatIsTextBeforeItIsCastLosesNothing`, `anInvalidTimeDoesNotSpoilTheNext`, `aWordCountsInAStringThatIsTextBeforeItIsCast` and `aParameterIsNotDescribedByACastOfItsText`.

@@ -12,8 +12,4 @@ import org.jspecify.annotations.Nullable;
 public record Untyped(@Nullable String text, String ownType, boolean isText) {
     /** What begins the string that stands for one in a statement. Its index follows. */
     public static final String MARK = "\1untyped ";
-
-    public boolean isTime() {
-        return ownType.equals("TIMESTAMP");
-    }
 }

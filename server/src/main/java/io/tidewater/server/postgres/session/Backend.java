@@ -120,13 +120,7 @@ final class Backend {
             }
             QueryRequest request = request(sql, values, at, deadline);
             Optional<List<MetType>> found = await(() -> services.sql().findTypes(request, untyped, access));
-            // A time that meets no type may just be invalid, which the next one need not be.
-            long times = untyped.stream().filter(Untyped::isTime).count();
-            known.types = found.filter(types -> types.stream()
-                                    .filter(met -> untyped.get(met.index()).isTime())
-                                    .count()
-                            == times)
-                    .orElse(null);
+            known.types = found.orElse(null);
             known.version = version;
             return found;
         }
@@ -437,7 +431,9 @@ final class Backend {
         }
     }
 
-    private static RuntimeException explain(TidewaterException failure, Statement.Sql sql) {
+    private RuntimeException explain(TidewaterException failure, Statement.Sql sql) {
+        // An invalid value may have met other types than the next one will.
+        translations.forgetTypes();
         return failure.code() == ErrorCode.INVALID_SQL
                 ? Errors.of(failure.problem(), sql.source(), sql.start())
                 : failure;

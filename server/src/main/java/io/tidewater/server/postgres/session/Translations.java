@@ -41,6 +41,10 @@ final class Translations {
         return of(new Key(signature + '\0' + sql, List.of()));
     }
 
+    void forgetTypes() {
+        queries.values().forEach(known -> known.types = null);
+    }
+
     private Known of(Key key) {
         if (sizeOf(key) > MAX_CHARS) {
             return new Known();

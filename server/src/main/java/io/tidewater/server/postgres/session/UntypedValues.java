@@ -314,7 +314,12 @@ final class UntypedValues {
                 && (met.how() == How.OPERAND || met.how() == How.ALTERNATIVE)
                 && List.of(List.of("TIMESTAMP"), List.of("DATE")).contains(met.types());
         if (!met.isDirect() && spelling != Spelling.BYTES) {
-            return isLocal ? Optional.of(new Constant(value, type)) : whole(use, text, met);
+            if (!isLocal) {
+                return whole(use, text, met);
+            }
+            return spelling.hasTimeOfDay(text)
+                    ? spelling.valueAs("TIMESTAMP", text).map(local -> new Constant(local, ""))
+                    : Optional.of(new Constant(value, type));
         }
         // One string cannot be spelled for several types, as in '...' BETWEEN day AND tz.
         if (use.parameter() < 0 && met.types().stream().filter(DAYS::contains).count() > 1) {
