@@ -8,17 +8,21 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a folder or paused node of the one is not shut out of the other, and a cut with only the copy's rows can be read under the other's columns | Reading |
 | Store | The nodes' greeting names the cluster and no incarnation, so logs and reads of a plain copy's nodes are not told from the original's. A node that knows no cluster yet is refused by none | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
-| Controller | Only the last 128 replaced processes are remembered, and not one whose successor has the same address on a system that reports no place. A recovery takes the answer of whichever process is at a member's address | Reading |
+| Controller | An old machine that is rebooted before it hears of its successor is not marked `superseded`, and takes the ID at the successor's first pause. On a system that reports no place, a successor at the same address passes for a restart | Reading |
+| Log | A serving leader takes acknowledgments from a replaced process that has its address back, until the controller has told that process to end | Reading |
+| Controller | A voter with a disk from before a restore waits during a store outage, and says that it waits for voters which are up. If it was once declared gone, such voters might revive the old incarnation | Seen once; reading |
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Views | An index piece of full size that lacks a column of an old copy of its table is never made again, so searches that read that column scan | Reading |
 | Values | On the PostgreSQL port an unknown word after a time is dropped for a TIMESTAMP, where PostgreSQL refuses it | Seen once |
 | Refusals | On the PostgreSQL port an untyped whole number in arithmetic may ask for a cast, and asyncpg cannot prepare `ts - $1 > interval ...` | Seen |
+| Refusals | On the PostgreSQL port `PIVOT ... IN ($1)` with '10:00 PM' failed after many other statements on its connection, and `SELECT a::time, a FROM (VALUES ('... CET')) v(a)` asks for a cast, where 0.3.0 answered | Seen once |
+| Values | On the PostgreSQL port a column without an alias is labelled with the rewritten SQL, and a statement is described by today's columns at an earlier cut too. A cancel just before pgJDBC's own Sync may be lost | Seen; reading |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
 | Controller | Only `caught_up` shows a broken link. A new leader of the controller believes a one-sided cut after 3 s, and starts the time to replacement again. A replaced node that restarts may get replicas back until it is replaced again. Two nodes that are cut from the same peers are not replaced | Reading |
-| Upkeep | `system.failures` does not name a silent upload. Any failure of retention holds up that table's merges, and one in erasing an expired table holds up purges | Reading |
+| Upkeep | `system.failures` does not name a silent upload. A node without replicas is never found cut off, so it stays a committer, and its merges count as lost until a detour is found | Reading |
 | Upkeep | Adding a dotted column to an upgraded table rewrites all its files from before 0.4.0, also those that never had it | Reading |
 | Disks | If over a third of the nodes lack room for a seal, nothing moves. Running queries and a merge's scratch files do not give way to a seal | Reading |
 | Links | Mirrors and trips take no detours. Over a broken link view reads and key lookups took up to 15 s, and none failed | Two runs |

@@ -12,6 +12,9 @@ a lease, so the old nodes have stopped before it serves. An outage does not end 
 
 An emptied bucket, or a damaged record, still counts as an outage: neither says that the cluster has a successor. A leader that cannot reach the store cannot be stopped, as with any restore.
 
+**Still open.** A reviewer (a model) saw that the stop lasts one term, so a leader that is elected while the store is down serves again. No fix has been tried; the stop could go into the controller's log.
+`WrongStoreTest` has it as an expected failure.
+
 **Cost.** A leader that alone is routed to another cluster's bucket decides nothing [until it has given way](one-node-on-a-wrong-store-stopped-the-others.md).
 
 **Test.** `IdentityTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.

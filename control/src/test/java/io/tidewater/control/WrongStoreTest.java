@@ -54,6 +54,20 @@ class WrongStoreTest extends ClusterFixture {
                 () -> VOTERS.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
     }
 
+    /** Only the leader that saw the other cluster's record knows of it, and only for its term. */
+    @Test
+    void expectedFailureOfALeaderThatIsElectedInAnOutageAfterTheStoreWasTaken() throws IOException {
+        votersThatAllHaveTheWrongStoreDoNotTakeTurns();
+        nodes.store.setDown(true);
+
+        nodes.killAll();
+        nodes.start(VOTERS);
+
+        await(
+                "one serves again",
+                () -> VOTERS.stream().anyMatch(id -> nodes.cluster(id).holdsLease()));
+    }
+
     /** A follower has no reason to look, so this starts again if a chance election comes before the leader's look. */
     private String misleadTheLeader(MemoryObjectStore wrong) {
         for (int tries = 1; ; tries++) {
