@@ -5,8 +5,9 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Part | Lead | From |
 |---|---|---|
 | Store | A store that is exchanged between a commit's look for its objects and its PUT of the pointer, for one with the very same pointer, can be given a name that it lacks. A deletion that is under way still lands too. No S3 request is known that closes either | Reading |
-| Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a folder or paused node of the one is not shut out of the other, and a cut with only the copy's rows can be read under the other's columns | Reading |
-| Store | The nodes' greeting names the cluster and no incarnation, so logs and reads of a plain copy's nodes are not told from the original's. A node that knows no cluster yet is refused by none | Reading |
+| Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a cut with only the copy's rows can be read under the other's columns | Reading |
+| Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The nodes' greeting has no incarnation | Reading |
+| Store | A restore does not hear a running survivor that knows none of the new voters' addresses for the store and cannot prove it anew. It goes ahead as if that node were stopped | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
 | Controller | An old machine that is rebooted before it hears of its successor is not marked `superseded`, and takes the ID at the successor's first pause. On a system that reports no place, a successor at the same address passes for a restart | Reading |
 | Log | A serving leader takes acknowledgments from a replaced process that has its address back, until the controller has told that process to end | Reading |
@@ -19,6 +20,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Refusals | On the PostgreSQL port an untyped whole number in arithmetic may ask for a cast, and asyncpg cannot prepare `ts - $1 > interval ...` | Seen |
 | Refusals | On the PostgreSQL port `PIVOT ... IN ($1)` with '10:00 PM' failed after many other statements on its connection, and `SELECT a::time, a FROM (VALUES ('... CET')) v(a)` asks for a cast, where 0.3.0 answered | Seen once |
 | Values | On the PostgreSQL port a column without an alias is labelled with the rewritten SQL, and a statement is described by today's columns at an earlier cut too. A cancel just before pgJDBC's own Sync may be lost | Seen; reading |
+| Refusals | On the PostgreSQL port a call that PostgreSQL finds ambiguous, such as `date_trunc('hour', $1)`, works or fails by the value's spelling and the connection's earlier values. An INSERT of a value that needs a type waits for the SQL process | Seen |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
 | Controller | Only `caught_up` shows a broken link. A new leader of the controller believes a one-sided cut after 3 s, and starts the time to replacement again. A replaced node that restarts may get replicas back until it is replaced again. Two nodes that are cut from the same peers are not replaced | Reading |
