@@ -122,3 +122,5 @@ A review of new tests found these before CI did. Each still fails without its fi
 | `IdentityTest` held the store down for a lease's time, on another cluster's record. A leader that is elected meanwhile has seen no record, and serves. A stop of 4 s showed it | The scene starts again if the voters' terms have changed |
 | `VoterDiskTest` copied the disks of running voters one after another, so a file could be renamed, or an entry committed, in between. This is from reading | The sockets close first, and a copy that loses a file is made again |
 | `WrongStoreTest` gave the leader a wrong store, which it finds within seconds. If an election comes first, it never looks. This is from reading | The next leader is then given it |
+| `IdentityTest` sent a successor's registration once, and an election loses it. This is from reading | It is repeated, as a real node's is |
+| `StoreProofTest` could take a copy's voters away before the third had its proof, which then never gave way. This is from reading | It waits until all three vote |

@@ -493,11 +493,14 @@ class IdentityTest extends ClusterFixture {
         ControlPart old = nodes.part("n4");
         long oldRun = nodes.runId("n4");
         Member known = old.cluster().state().members().get("n4");
-        nodes.register(
-                "n4",
-                new Member("n4", oldRun + 1, known.nativeAddress(), "", "", known.roles(), Member.State.UP, false)
-                        .at("elsewhere"));
-        get(old.whenReplaced());
+        Member successor = new Member(
+                        "n4", oldRun + 1, known.nativeAddress(), "", "", known.roles(), Member.State.UP, false)
+                .at("elsewhere");
+        // It asks again as a real node does, since an election loses a registration.
+        await("the old run gives way", () -> {
+            nodes.register("n4", successor);
+            return old.whenReplaced().isDone();
+        });
 
         nodes.kill("n4");
         nodes.start("n4");

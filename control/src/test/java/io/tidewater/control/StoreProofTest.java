@@ -113,6 +113,7 @@ class StoreProofTest extends ClusterFixture {
             nodes.saveDisk(id);
         }
         moveVotersTo(copy);
+        VOTERS.forEach(nodes::awaitVoting);
     }
 
     private void comeBack(List<String> ids) throws IOException {

@@ -322,6 +322,16 @@ class PostgresCastsTest extends PostgresFixture {
         assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
     }
 
+    /** A known issue: the parameter keeps its time of day. PostgreSQL makes a date of it, and finds the row both times. */
+    @ParameterizedTest
+    @ValueSource(strings = {"day IN (?, tz)", "day = ?"})
+    void expectedFailureOfAnUntypedTimeThatIsComparedWithADate(String condition) throws SQLException {
+        createMoments();
+        String sql = "SELECT count(*) FROM moments WHERE " + condition;
+        assertThat(withText(sql, "2027-07-05")).containsExactly("1");
+        assertThat(withText(sql, "2027-07-05 01:00:00 CET")).containsExactly("0");
+    }
+
     @Test
     void aCastToNumericIsRoundedOnlyOnce() throws SQLException {
         assertThat(
