@@ -124,3 +124,4 @@ A review of new tests found these before CI did. Each still fails without its fi
 | `WrongStoreTest` gave the leader a wrong store, which it finds within seconds. If an election comes first, it never looks. This is from reading | The next leader is then given it |
 | `IdentityTest` sent a successor's registration once, and an election loses it. This is from reading | It is repeated, as a real node's is |
 | `StoreProofTest` could take a copy's voters away before the third had its proof, which then never gave way. This is from reading | It waits until all three vote |
+| `WrongStoreTest` allowed three such elections, and stops of 3.5 s every few seconds failed it | It tries for two minutes |

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Deadline;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,24 @@ class WrongStoreTest extends ClusterFixture {
     /** Each new leader would renew the leases. */
     @Test
     void votersThatAllHaveTheWrongStoreDoNotTakeTurns() throws IOException {
+        loseTheStoreToAnotherCluster();
+    }
+
+    /** Only the leader that saw the other cluster's record knows of it, and only for its term. */
+    @Test
+    void expectedFailureOfALeaderThatIsElectedInAnOutageAfterTheStoreWasTaken() throws IOException {
+        loseTheStoreToAnotherCluster();
+        nodes.store.setDown(true);
+
+        nodes.killAll();
+        nodes.start(VOTERS);
+
+        await(
+                "one serves again",
+                () -> VOTERS.stream().anyMatch(id -> nodes.cluster(id).holdsLease()));
+    }
+
+    private void loseTheStoreToAnotherCluster() throws IOException {
         startWithTable();
         putAnotherCluster(nodes.store);
 
@@ -54,23 +73,10 @@ class WrongStoreTest extends ClusterFixture {
                 () -> VOTERS.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
     }
 
-    /** Only the leader that saw the other cluster's record knows of it, and only for its term. */
-    @Test
-    void expectedFailureOfALeaderThatIsElectedInAnOutageAfterTheStoreWasTaken() throws IOException {
-        votersThatAllHaveTheWrongStoreDoNotTakeTurns();
-        nodes.store.setDown(true);
-
-        nodes.killAll();
-        nodes.start(VOTERS);
-
-        await(
-                "one serves again",
-                () -> VOTERS.stream().anyMatch(id -> nodes.cluster(id).holdsLease()));
-    }
-
     /** A follower has no reason to look, so this starts again if a chance election comes before the leader's look. */
     private String misleadTheLeader(MemoryObjectStore wrong) {
-        for (int tries = 1; ; tries++) {
+        Deadline patience = Deadline.afterMillis(120_000);
+        while (true) {
             String misled = nodes.leader();
             // The nodes share a model of the catalog, in which this one would find the tables.
             nodes.catalog.definitions.clear();
@@ -81,7 +87,7 @@ class WrongStoreTest extends ClusterFixture {
                             || nodes.votersOtherThan(misled)
                                     .contains(String.valueOf(
                                             nodes.part(misled).describe().leader())));
-            if (nodes.part(misled).hasWrongStore() || tries == 3) {
+            if (nodes.part(misled).hasWrongStore() || patience.hasPassed()) {
                 return misled;
             }
             nodes.otherStores.remove(misled);
