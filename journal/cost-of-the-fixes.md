@@ -27,7 +27,7 @@ Two later commits were timed in the same way, on a host that was busy in most ru
 
 Again every run held its rate with no wrong answer. In the last column's first two runs the cores waited 84 and 52 s for the host, and in the third 2 s; beside it, 23 to 39 s.
 
-The last timing came after commits had begun to look for their objects:
+The next timing came after commits had begun to look for their objects:
 
 | Measure, in the order of the runs | 0.3.0 | `2bba4699` |
 |---|---|---|
@@ -41,5 +41,18 @@ The last timing came after commits had begun to look for their objects:
 
 No answer was wrong or unchecked. The second run of the fixes also missed the limit for view reads, and 0.3.0's first missed that for write-to-answer in `halyard` too.
 
-So a durable acknowledgment takes about 0.2 s longer, and the burst about 12% more CPU for a row at the median. It missed its limit for write-to-answer in eight of twelve runs, against two of twelve. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
+A later timing had a quieter host:
+
+| Measure, in the order of the runs | 0.3.0 | `fc2044ef` |
+|---|---|---|
+| Seconds that the cores waited for the host | 67, 4, 13 | 7, 7, 4 |
+| `halyard`, thousands of rows for each server CPU-second | 155, 188, 174 | 170, 163, 172 |
+| `halyard-burst`, the same | 388, 428, 446 | 382, 407, 414 |
+| Its write-to-answer p99, ms | 347, 40, 45 | 79, 78, 51 |
+| Its view read p99, ms | 340, 24, 23 | 78, 45, 30 |
+| Its durable ack p99, ms | 1,512, 809, 877 | 1,201, 1,166, 1,086 |
+
+No answer was wrong or unchecked, and only 0.3.0's first run missed a limit.
+
+So a durable acknowledgment takes about 0.2 s longer, and the burst 5% to 12% more CPU for a row at the median. It missed its limit for write-to-answer in eight of fifteen runs, against three of fifteen. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
 is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.

@@ -20,6 +20,11 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Refusals | On the PostgreSQL port an untyped whole number in arithmetic may ask for a cast, and asyncpg cannot prepare `ts - $1 > interval ...` | Seen |
 | Refusals | On the PostgreSQL port `PIVOT ... IN ($1)` with '10:00 PM' failed after many other statements on its connection, and `SELECT a::time, a FROM (VALUES ('... CET')) v(a)` asks for a cast, where 0.3.0 answered | Seen once |
 | Values | On the PostgreSQL port a column without an alias is labelled with the rewritten SQL, and a statement is described by today's columns at an earlier cut too. A cancel just before pgJDBC's own Sync may be lost | Seen; reading |
+| Values | A differential run differs from PostgreSQL on `date_trunc('hour', day)`, on `day AT TIME ZONE`, and on a REAL beside a `numeric`. A categorical duration that names a Parquet folder loads as a count | Seen once each |
+| Values | On the PostgreSQL port `round` still keeps three places of `-f::numeric` and `a[1]::numeric`, and five of `extract(epoch ...)::numeric`. `coalesce($1, day)` with a varchar gives a TIMESTAMP, and `SELECT date($1), $1` describes `$1` as text; 0.3.0 said date | Seen once |
+| Controller | A partition could not be reached for 60 s after a node came back empty. A replaced voter that woke refused connections instead of saying `superseded`. Neither run kept logs | Seen once each |
+| Controller | A second process that is started by mistake under a live node's ID may shut the real one out after a pause. Voters keep an old address of the store as an alias for good | Reading |
+| Links | With one node's disk hung, each load of an Iceberg table and each table's first commit waits 10 s. A merge whose link breaks may wait out its whole time | Seen once; reading |
 | Refusals | On the PostgreSQL port a call that PostgreSQL finds ambiguous, such as `date_trunc('hour', $1)`, works or fails by the value's spelling and the connection's earlier values. An INSERT of a value that needs a type waits for the SQL process | Seen |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |

@@ -89,6 +89,40 @@ class StoreProofTest extends ClusterFixture {
     }
 
     @Test
+    void expectedFailureOfANodeWhoseOnlyVoterHasAnotherNameForItsStore() {
+        startWithTable();
+        nodes.start("n4");
+        await("n4 has joined", this::hasJoined);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        nodes.kill("n3");
+        nodes.storeNames.put("n3", "its own proxy");
+        nodes.start("n3");
+        nodes.awaitVoting("n3");
+
+        nodes.kill(List.of("n1", "n2"));
+
+        await("it doubts its sound store", () -> nodes.cluster("n4").doubtsStore());
+    }
+
+    @Test
+    void expectedFailureOfANodeThatKeepsADeadEndpointWhichTheVotersHaveLeft() {
+        startWithTable();
+        nodes.start("n4");
+        await("n4 has joined", this::hasJoined);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        nodes.kill(VOTERS);
+        nodes.cutFromStore.add("n4");
+        VOTERS.forEach(id -> nodes.storeNames.put(id, "the new endpoint"));
+
+        nodes.start(VOTERS);
+        nodes.create(Tables.table(12, "notes", 3));
+
+        await("it doubts", nodes.cluster("n4")::doubtsStore);
+        await("it has no lease", () -> !nodes.cluster("n4").holdsLease());
+        assertThat(nodes.cluster("n4").state().tables()).doesNotContainKey(12L);
+    }
+
+    @Test
     void aNodeThatRunsOnFollowsVotersThatComeBackWithAnotherNameForItsStore() {
         startWithTable();
         nodes.start("n4");

@@ -318,6 +318,22 @@ class PostgresCastsTest extends PostgresFixture {
 
     /** A known issue: this is DuckDB's answer. PostgreSQL gives 1.23456. */
     @Test
+    void roundingKeepsTheDigitsOfWhatIsComputed() throws SQLException {
+        for (String condition : List.of(
+                "round((x * 1.5)::numeric, 2) = 81481.88",
+                "round(CAST(x * 100 AS numeric)) = 5432125",
+                "round(r.y::numeric, 2) = 1.01",
+                "round(f::float8::numeric, 5) = 1.79012",
+                "round(f::float::numeric, 9) = 1.790123457",
+                "(SELECT round(percentile_cont(0.5) WITHIN GROUP (ORDER BY f)::numeric, 5) FROM r) = 1.79012")) {
+            assertThat(run("WITH r AS (SELECT 54321.25::REAL AS x, 1.005::REAL AS y, 1.7901234568::DOUBLE AS f)"
+                            + " SELECT count(*) FROM r WHERE " + condition))
+                    .as(condition)
+                    .containsExactly("1");
+        }
+    }
+
+    @Test
     void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
         assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
     }

@@ -212,6 +212,26 @@ class SimulationTest {
     }
 
     @Test
+    void expectedFailureOfAReplacedNodeThatStartsAgainFromItsOldFolder() {
+        Simulation cluster = new Simulation(1, 4, 0);
+        cluster.settle();
+        Member old = cluster.nodes.get("n3").member;
+        Identity identity = Identity.UNKNOWN.memberOf(cluster.state());
+        cluster.kill("n3");
+        cluster.run(10_000);
+        cluster.register(new Member("n3", old.runId() + 1, "elsewhere", "", "", old.roles(), Member.State.UP, false));
+        cluster.run(10_000);
+        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(old.runId() + 1);
+
+        Member rebooted =
+                new Member("n3", old.runId() + 2, old.nativeAddress(), "", "", old.roles(), Member.State.UP, false);
+        cluster.register(new ControlProtocol.Registration(rebooted, 0, identity, 0), _ -> {});
+        cluster.run(1_000);
+
+        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(rebooted.runId());
+    }
+
+    @Test
     void aRemovedRunIsNeverAMemberAgain() {
         Simulation cluster = new Simulation(1, 4, 0);
         createTables(cluster, 30);

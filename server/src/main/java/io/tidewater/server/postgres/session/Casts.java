@@ -159,14 +159,18 @@ final class Casts {
         return isRounded ? new Rounded(first, isCall ? first + 2 : first, at - 1, last) : null;
     }
 
-    /** As in PostgreSQL, a DOUBLE keeps 15 digits and a REAL 6, which drops the noise of their arithmetic. */
+    /**
+     * As in PostgreSQL, a DOUBLE keeps 15 digits and a REAL column 6, which drops the noise of their arithmetic. What DuckDB computes
+     * as a REAL is mostly a DOUBLE there, so it keeps 15 too.
+     */
     static String asNumeric(String operand) {
+        int realDigits = operand.strip().matches("(\"[^\"]*+\"|[\\w.]++)++") ? 6 : 15;
         return ("CASE typeof(%1$s) WHEN 'DOUBLE' THEN printf('%%.15g', (%1$s)::DOUBLE)::%2$s"
-                        + " WHEN 'FLOAT' THEN printf('%%.6g', (%1$s)::DOUBLE)::%2$s ELSE (%1$s)::%2$s END")
-                .formatted(operand, "DECIMAL(38,18)");
+                        + " WHEN 'FLOAT' THEN printf('%%.%3$dg', (%1$s)::DOUBLE)::%2$s ELSE (%1$s)::%2$s END")
+                .formatted(operand, "DECIMAL(38,18)", realDigits);
     }
 
-    /** The first lexeme of the name, the call, the CASE or the parenthesis that ends before this one. */
+    /** The first lexeme of the name, the call, the CASE, the cast or the parenthesis that ends before this one. */
     private static int operandBefore(List<Lexeme> lexemes, int end) {
         if (is(lexemes, end - 1, "end")) {
             return opening(lexemes, end - 1, "case", "end");
@@ -175,13 +179,16 @@ final class Casts {
         while (is(lexemes, first - 2, ")") && (is(lexemes, first - 1, "filter") || is(lexemes, first - 1, "over"))) {
             first = opening(lexemes, first - 2, "(", ")");
         }
+        if (is(lexemes, first - 3, ")") && is(lexemes, first - 2, "within") && is(lexemes, first - 1, "group")) {
+            first = opening(lexemes, first - 3, "(", ")");
+        }
         if (is(lexemes, first, "(") && first > 0 && lexemes.get(first - 1).isName()) {
             first--;
         }
         while (is(lexemes, first - 1, ".")) {
             first -= 2;
         }
-        return first;
+        return is(lexemes, first - 1, "::") ? operandBefore(lexemes, first - 1) : first;
     }
 
     /** Negative if it opens too far back. */
