@@ -2,16 +2,22 @@ package io.tidewater.control;
 
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Trouble;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a running node's store still holds its cluster, which ends if its gateway is pointed elsewhere. A node looks only
+ * Whether a running node's store still holds its cluster, which ends if its gateway is pointed elsewhere, even at a copy. A node looks only
  * while some of its work keeps failing, so a sound cluster pays nothing. Any thread may call.
  */
 final class OwnStore implements AutoCloseable {
@@ -21,11 +27,19 @@ final class OwnStore implements AutoCloseable {
     private static final Method<Empty, Empty> CONFIRM =
             Method.of(121, "confirm the store", Method.Lane.CONTROL, Empty.class, Empty.class);
 
+    private static final Method<Version, StorePoll.Reply> RECORD =
+            Method.of(126, "look for a record", Method.Lane.CONTROL, Version.class, StorePoll.Reply.class);
+
+    record Version(long number) {}
+
     private final NodeContext context;
     private final ObjectStore store;
     private final Cluster cluster;
     private final RecordCheck record;
     private final Task looking;
+
+    /** The key of a probe that may still be in the store. Owned by the task. */
+    private @Nullable String probe;
 
     OwnStore(NodeContext context, ObjectStore store, Cluster cluster, RecordCheck record) {
         this.context = context;
@@ -33,12 +47,28 @@ final class OwnStore implements AutoCloseable {
         this.cluster = cluster;
         this.record = record;
         context.peers().serve(CONFIRM, (_, _) -> confirm().thenApply(_ -> Empty.VALUE));
+        context.peers().serve(RECORD, (version, _) -> StorePoll.reply(store, () -> sight(version)));
+        StorePoll.serveUploads(context.peers(), store, cluster);
         looking = context.background()
                 .repeat("Looking for the cluster record", Thread::startVirtualThread, LOOK_MILLIS, this::look);
     }
 
     boolean isLost() {
-        return record.wasNotOwn();
+        return record.wasNotOwn() || record.isCopy();
+    }
+
+    /** Blocks, and fails if the other nodes find another version of the record than this. */
+    void requireShared(long version) {
+        StorePoll.start(context, cluster, RECORD, new Version(version)).require();
+    }
+
+    private StorePoll.Sight sight(Version version) {
+        Deadline deadline = StorePoll.lookDeadline();
+        if (record.version(deadline) == version.number()) {
+            return StorePoll.Sight.SEEN;
+        }
+        deadline.await(cluster.confirmStore(deadline));
+        return StorePoll.Sight.UNSEEN;
     }
 
     /** Blocks, and asks another node. */
@@ -49,7 +79,44 @@ final class OwnStore implements AutoCloseable {
     private void look() {
         boolean isSuspect = isLost() || !context.background().failing().isEmpty();
         if (isSuspect && cluster.state().incarnation() != 0 && !store.isKnownDown()) {
-            succeeds(confirm());
+            boolean hasRecord = succeeds(confirm()) || (record.isCopy() && !record.wasNotOwn());
+            if (hasRecord) {
+                compareWithOthers();
+            }
+        }
+    }
+
+    /** A copy has the record too, but what is written to it stays there. A tie changes nothing, and nor does silence. */
+    private void compareWithOthers() {
+        try {
+            // A store that refuses deletions must not fill up with probes, unless this node is waiting to be cleared.
+            if (!discardProbe() && !record.isCopy()) {
+                return;
+            }
+            String key =
+                    "cluster/probes/%016x".formatted(ThreadLocalRandom.current().nextLong());
+            probe = key;
+            store.put(key, new byte[1], Deadline.afterMillis(LOOK_MILLIS));
+            StorePoll poll = StorePoll.ofUpload(context, cluster, key, null);
+            int margin = poll.margin();
+            if (margin < 0 || (margin > 0 && poll.isSeconded())) {
+                record.setCopy(margin < 0);
+            }
+            discardProbe();
+        } catch (TidewaterException e) {
+            Trouble.report("Comparing this node's store with the others'", e);
+        }
+    }
+
+    private boolean discardProbe() {
+        try {
+            if (probe != null) {
+                store.delete(List.of(probe), Deadline.afterMillis(LOOK_MILLIS));
+                probe = null;
+            }
+            return true;
+        } catch (TidewaterException _) {
+            return false;
         }
     }
 

@@ -186,6 +186,24 @@ class OldCopyTest {
                 .hasMessageContaining("old copy");
     }
 
+    /** The disk may hang by then. */
+    @Test
+    void aNodeSaysWhatItHasSeenWithoutReadingItsDiskAgain() throws IOException {
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.store.put(POINTER, old, deadline());
+        Files.delete(cluster.directoryOf(1).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        cluster.launch(0);
+        cluster.launch(1);
+        Files.delete(cluster.directoryOf(0).resolve("seen-records").resolve(Long.toString(Tables.ID)));
+        cluster.node(0).cluster().doubtsStore = () -> true;
+        cluster.node(1).cluster().hearsController = () -> true;
+        cluster.publish();
+
+        assertThatThrownBy(() -> cluster.node(1).lake().lend(Tables.ID, deadline()))
+                .hasMessageContaining("old copy");
+    }
+
     /** A known issue: the row should wait for the right store, but no running node knows that this one has gone back. */
     @Test
     void expectedFailureOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {

@@ -20,6 +20,7 @@ public final class RecordCheck implements Predicate<ControlState> {
 
     private volatile long downAtVersion;
     private volatile boolean wasNotOwn;
+    private volatile boolean isCopy;
 
     /** By table, its revision in the last record that has renewed the lease. */
     private volatile Map<Long, Long> revisions = Map.of();
@@ -57,7 +58,7 @@ public final class RecordCheck implements Predicate<ControlState> {
                                 && table.floorCount() == known.definition().floorCount());
     }
 
-    /** Fails unless the record is of this state's cluster and incarnation. */
+    /** Fails unless the record is of this state's cluster and incarnation, and the store is not known to be a copy. */
     public void requireOwn(ControlState state, Deadline deadline) {
         ClusterRecord record = records.read(deadline).record();
         boolean isOwn = record.incarnation() == state.incarnation() && !record.isOfAnotherCluster(state);
@@ -65,6 +66,24 @@ public final class RecordCheck implements Predicate<ControlState> {
         if (!isOwn || state.incarnation() == 0) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store does not hold this cluster's record");
         }
+        if (isCopy) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "The other nodes do not see what this one writes to the store");
+        }
+    }
+
+    /** Says whether most other nodes have another store than this one. */
+    public void setCopy(boolean value) {
+        isCopy = value;
+    }
+
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    /** Blocks. It is 0 if the store has no record. */
+    public long version(Deadline deadline) {
+        return records.read(deadline).record().version();
     }
 
     /** Whether the store's last answer to {@link #requireOwn} was another record, or none. It does not block. */

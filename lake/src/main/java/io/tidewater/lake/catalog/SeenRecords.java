@@ -4,11 +4,15 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The most records that this node has seen committed to one table in one incarnation, kept through restarts. A retention floor
@@ -20,6 +24,15 @@ public final class SeenRecords {
     private static final int BYTES = 3 * Long.BYTES;
     private static final long UNREAD = -1;
 
+    /** What a file holds. */
+    public record Saved(long incarnation, long count) {
+        public static final Saved NONE = new Saved(0, 0);
+
+        public long countIn(long wanted) {
+            return incarnation == wanted ? count : 0;
+        }
+    }
+
     private final Path file;
     private final long incarnation;
     private volatile long count = UNREAD;
@@ -28,6 +41,26 @@ public final class SeenRecords {
     public SeenRecords(Path nodeDirectory, long tableId, long incarnation) {
         this.file = nodeDirectory.resolve(FOLDER).resolve(Long.toString(tableId));
         this.incarnation = incarnation;
+    }
+
+    /** By table ID. */
+    public static Map<Long, Saved> allIn(Path nodeDirectory) {
+        Path folder = nodeDirectory.resolve(FOLDER);
+        Map<Long, Saved> all = new HashMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                try {
+                    all.put(Long.parseLong(file.getFileName().toString()), read(file));
+                } catch (NumberFormatException _) {
+                    // It is no table's.
+                }
+            }
+        } catch (NoSuchFileException _) {
+            // Nothing has been seen.
+        } catch (IOException | DirectoryIteratorException e) {
+            Trouble.report("Reading " + folder, e);
+        }
+        return all;
     }
 
     /** It may be too low, as after a loss of power, and never too high. */
@@ -63,21 +96,21 @@ public final class SeenRecords {
 
     private synchronized long load() {
         if (count == UNREAD) {
-            count = read();
+            count = read(file).countIn(incarnation);
         }
         return count;
     }
 
-    private long read() {
+    private static Saved read(Path file) {
         try {
             ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
             boolean isWhole = bytes.remaining() == BYTES && bytes.getLong(8) == ~bytes.getLong(16);
-            return isWhole && bytes.getLong(0) == incarnation ? bytes.getLong(8) : 0;
+            return isWhole ? new Saved(bytes.getLong(0), bytes.getLong(8)) : Saved.NONE;
         } catch (NoSuchFileException _) {
-            return 0;
+            return Saved.NONE;
         } catch (IOException e) {
             Trouble.report("Reading " + file, e);
-            return 0;
+            return Saved.NONE;
         }
     }
 }

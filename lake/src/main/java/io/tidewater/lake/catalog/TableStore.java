@@ -117,16 +117,23 @@ public final class TableStore {
      * have been applied before it, so nothing may be cleaned up. If the call fails, it may yet be applied.
      */
     public Head swap(long tableId, @Nullable Head expected, Pointer next, Deadline deadline) {
-        return swap(tableId, expected, next, List.of(), deadline);
+        return swap(tableId, expected, next, List.of(), () -> {}, deadline);
     }
 
     /**
      * The same, for a pointer that leads to new objects. They may have gone to a copy of this store, from another node or before a
      * failover, so they are looked for before each PUT. There may be thousands, so that time is added to the deadline.
      *
+     * @param approval runs after the look, and its time is added too. If it fails, no PUT follows
      * @throws AbsentObjects if the store lacks some
      */
-    public Head swap(long tableId, @Nullable Head expected, Pointer next, List<String> newKeys, Deadline deadline) {
+    public Head swap(
+            long tableId,
+            @Nullable Head expected,
+            Pointer next,
+            List<String> newKeys,
+            Runnable approval,
+            Deadline deadline) {
         byte[] bytes = next.toBytes();
         for (long patienceMillis = FIRST_PATIENCE_MILLIS;
                 ;
@@ -136,6 +143,7 @@ public final class TableStore {
             if (!absent.isEmpty()) {
                 throw new AbsentObjects(store.address(), absent);
             }
+            approval.run();
             deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(
                     Keys.pointer(tableId),

@@ -52,7 +52,8 @@ public final class StoredTables implements DurableTables {
 
     @Override
     public void create(TableDefinition table, long incarnation, Deadline deadline) {
-        new TableWriter(table.id(), catalog.in(incarnation), settings, incarnation, TableWriter.NO_TERM)
+        Witnesses witnesses = new Witnesses(table.id(), incarnation, node, cluster);
+        new TableWriter(table.id(), catalog.in(incarnation), settings, incarnation, TableWriter.NO_TERM, witnesses)
                 .create(table, deadline);
     }
 

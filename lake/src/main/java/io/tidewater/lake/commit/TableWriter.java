@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits changes to one table in three round trips: the new metadata, a look for all new objects, and the pointer. The conditional
+ * Commits changes to one table in four round trips: the new metadata, a look for all new objects, the pointer, and a last look. The conditional
  * PUT alone keeps any number of writers safe; terms only stop a deposed one from competing. One thread uses it.
  */
 public final class TableWriter {
@@ -40,6 +40,7 @@ public final class TableWriter {
 
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
     private static final long RETRY_MILLIS = 10;
+    private static final long LAST_LOOK_MILLIS = 30_000;
     private static final long RELOCATE_MILLIS = 60_000;
 
     /**
@@ -59,6 +60,11 @@ public final class TableWriter {
     public interface Testimony {
         /** Blocks until this node may write. */
         Seen hear(Deadline deadline);
+
+        /** Starts to ask whether the other nodes' store has an upload. Running the result blocks, and fails if it has not. */
+        default Runnable askAbout(String key, @Nullable String earlierKey) {
+            return () -> {};
+        }
     }
 
     /**
@@ -112,6 +118,8 @@ public final class TableWriter {
                 plan.offer(new Change.Define(table));
                 write(plan, null, List.of(), deadline);
             }
+            // An earlier attempt may have left its pointer in a copy.
+            testimony.askAbout(Keys.pointer(tableId), null).run();
             return table;
         });
     }
@@ -263,8 +271,13 @@ public final class TableWriter {
         Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
         List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
                 .toList();
-        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, deadline);
-        if (!after.pointer().equals(pointer)) {
+        String root = Keys.root(tableId, pointer.commit());
+        Runnable approval = testimony.askAbout(
+                root, head == null ? null : Keys.root(tableId, head.pointer().commit()));
+        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, deadline);
+        // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
+        if (!after.pointer().equals(pointer)
+                || !objects.absent(List.of(root), LAST_LOOK_MILLIS).isEmpty()) {
             return null;
         }
         lastHead = after;

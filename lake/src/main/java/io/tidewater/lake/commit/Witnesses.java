@@ -12,6 +12,7 @@ import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableWriter.Seen;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.node.NodeContext;
@@ -68,13 +69,16 @@ public final class Witnesses implements TableWriter.Testimony {
         this.own = new SeenRecords(node.directory(), tableId, incarnation);
     }
 
+    /** What this run sees is in its catalog, so the disk is read only now, and one that hangs later delays no answer. */
     public static void serve(NodeContext node, NodeCatalog catalog, Threads threads) {
-        node.peers().fanout().serve(SEEN, (question, _, _) -> threads.supply(() -> seen(question, node, catalog)));
+        Map<Long, SeenRecords.Saved> earlier = SeenRecords.allIn(node.directory());
+        node.peers().fanout().serve(SEEN, (question, _, _) -> threads.supply(() -> seen(question, earlier, catalog)));
     }
 
-    private static Seen seen(Question question, NodeContext node, NodeCatalog catalog) {
+    private static Seen seen(Question question, Map<Long, SeenRecords.Saved> earlier, NodeCatalog catalog) {
         KnownVersion known = catalog.newest(question.tableId());
-        Seen saved = new Seen(new SeenRecords(node.directory(), question.tableId(), question.incarnation()).count(), 0);
+        Seen saved = new Seen(
+                earlier.getOrDefault(question.tableId(), SeenRecords.Saved.NONE).countIn(question.incarnation()), 0);
         return known != null && catalog.incarnation().number() == question.incarnation()
                 ? saved.max(new Seen(SeenRecords.countIn(known.root()), known.version()))
                 : saved;
@@ -91,6 +95,11 @@ public final class Witnesses implements TableWriter.Testimony {
             Threads.backOff(RETRY_MILLIS);
         }
         return new Seen(own.count(), 0).max(Objects.requireNonNull(most.get()));
+    }
+
+    @Override
+    public Runnable askAbout(String key, @Nullable String earlierKey) {
+        return StorePoll.ofUpload(node, cluster, key, earlierKey)::require;
     }
 
     /** Returns whether a running member that has not answered is still worth waiting for. */

@@ -14,15 +14,19 @@ import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.Waiting;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +60,9 @@ public final class LakeCluster implements AutoCloseable {
     public final FakeLog log;
     public volatile List<Assignment> assignments = List.of();
     public volatile boolean hasQuorum = true;
+
+    /** For a node and the name of a method of the store, where that call goes. */
+    public volatile BiFunction<Integer, String, ObjectStore> route = (_, _) -> store;
 
     private final Path directory;
     private final Map<String, String> settings;
@@ -104,12 +112,25 @@ public final class LakeCluster implements AutoCloseable {
         LoopbackNode host = new LoopbackNode("n" + index, directoryOf(index), settings);
         FakeCluster cluster = new FakeCluster(next -> alterThrough(node(index), next));
         FakeLeader leader = new FakeLeader(log);
-        FakeFiles files = new FakeFiles(directory, store);
+        ObjectStore routed = storeAsSeenBy(index);
+        FakeFiles files = new FakeFiles(directory, routed);
+        StorePoll.serveUploads(host.context().peers(), routed, cluster);
         LakePart lake =
-                LakePart.start(PatientPlanners.of(host.context()), cluster, store, files, leader, leader, files);
+                LakePart.start(PatientPlanners.of(host.context()), cluster, routed, files, leader, leader, files);
         nodes.put(index, new Node(host, cluster, leader, files, lake));
         setState(index, Member.State.UP);
         LoopbackNode.introduce(nodes().stream().map(Node::host).toList());
+    }
+
+    private ObjectStore storeAsSeenBy(int index) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    try {
+                        return method.invoke(route.apply(index, method.getName()), arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 
     public void kill(int index) {

@@ -53,7 +53,7 @@ public interface Cluster {
     /** The store has shown this incarnation, so this node serves no client on an earlier one. */
     default void noteIncarnation(long incarnation) {}
 
-    /** Whether the voters may have gone on to a copy of this node's store. It commits nothing until that is settled. */
+    /** Whether the voters may have gone on to a copy of this node's store, or this node to a copy of theirs. It commits nothing until that is settled. */
     default boolean doubtsStore() {
         return false;
     }

@@ -27,6 +27,14 @@ public class MemoryObjectStore implements ObjectStore {
         down = value;
     }
 
+    /** It has the same ETags, as a copy of a real store has. */
+    public synchronized MemoryObjectStore copy() {
+        MemoryObjectStore copy = new MemoryObjectStore();
+        copy.objects.putAll(objects);
+        copy.lastEtag = lastEtag + (1L << 32);
+        return copy;
+    }
+
     @Override
     public ObjectStore at(Priority priority) {
         return this;

@@ -1,0 +1,147 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node of three reaches an up-to-date copy of the store. Node 0 leads the only partition, and commits. */
+class CurrentCopyTest {
+    private static final String POINTER = Keys.pointer(Tables.ID);
+
+    @TempDir
+    Path directory;
+
+    private LakeCluster cluster;
+    private MemoryObjectStore copy;
+
+    @BeforeEach
+    void start() {
+        cluster =
+                new LakeCluster(directory, 3, Tables.readings(1), "compaction.enabled", "false", "seal.interval", "1h");
+        cluster.writeDurably(0, 5);
+        copy = cluster.store.copy();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitterOnTheCopyMakesNoRowDurable(boolean oneIsDown) {
+        if (oneIsDown) {
+            cluster.kill(2);
+            cluster.publish();
+        }
+        mislead(0);
+
+        assertWaitsForTheRightStore();
+    }
+
+    @Test
+    void aPointerThatAloneGoesToTheCopyMakesNoRowDurable() {
+        AtomicBoolean switched = new AtomicBoolean();
+        cluster.route = (node, call) -> {
+            if (node == 0 && call.equals("putIf")) {
+                switched.set(true);
+            }
+            return node == 0 && switched.get() ? copy : cluster.store;
+        };
+
+        assertWaitsForTheRightStore();
+    }
+
+    @Test
+    void noTableIsCreatedInTheCopy() {
+        cluster.kill(0);
+        cluster.publish();
+        cluster.store.delete(List.of(POINTER), deadline());
+        copy = cluster.store.copy();
+        mislead(1);
+
+        assertThatThrownBy(() -> cluster.node(1).lake().durableTables().create(Tables.readings(1), 1, deadline()))
+                .hasMessageContaining("a copy");
+        assertThat(copy.get(POINTER, deadline())).isEmpty();
+    }
+
+    @Test
+    void anotherNodeOnTheCopyIsOutvoted() {
+        mislead(1);
+
+        cluster.writeDurably(0, 6);
+
+        cluster.route = (_, _) -> cluster.store;
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void aNodeOnAnOldCopyHasNoSay() {
+        cluster.writeDurably(0, 6);
+        cluster.kill(2);
+        cluster.publish();
+        mislead(1);
+
+        cluster.writeDurably(0, 7);
+
+        cluster.route = (_, _) -> cluster.store;
+        cluster.assertAllDurable();
+    }
+
+    /** They still show as running, as they do without the controller's quorum. */
+    @Test
+    void nodesThatHaveDiedStopNoCommit() {
+        cluster.kill(1);
+        cluster.kill(2);
+
+        cluster.writeDurably(0, 6);
+
+        cluster.assertAllDurable();
+    }
+
+    /** A known issue: the row should wait, but to this node all is as if it had the right store and the others could not reach it. */
+    @Test
+    void expectedFailureOfACommitterOnTheCopyWhileNoOtherNodeReachesTheStore() {
+        byte[] before = cluster.store.bytes(POINTER);
+        cluster.store.setDown(true);
+        mislead(0);
+
+        cluster.writeDurably(0, 6);
+
+        cluster.store.setDown(false);
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
+    }
+
+    private void mislead(int misled) {
+        cluster.route = (node, _) -> node == misled ? copy : cluster.store;
+    }
+
+    private void assertWaitsForTheRightStore() {
+        cluster.write(0, 6);
+        cluster.sealNow();
+        await(
+                "the seal has had its answer",
+                () -> !cluster.node(0).lake().catalog().sealingError(Tables.ID).isEmpty()
+                        || cluster.node(0).leader().backlogBytes(Tables.ID) == 0);
+        assertThat(cluster.node(0).leader().backlogBytes(Tables.ID)).isPositive();
+
+        cluster.route = (_, _) -> cluster.store;
+        cluster.awaitDurable();
+        cluster.assertAllDurable();
+    }
+}
