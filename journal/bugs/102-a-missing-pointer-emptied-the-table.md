@@ -17,4 +17,4 @@ They now wait, and go on when the record is put back. That also stops nodes that
 disks in the middle of a `CREATE`, that table shows as lacking its pointer, and has to be purged.
 
 **Tests.** `HandoffTest.aMissingPointerIsNamedAndNeverMadeAnewAndPuttingItBackMendsTheTable`, `RestoreTest.aRestoreCreatesOnlyTheTableThatWasBeingCreated`,
-`IdentityTest.tablesWithoutARecordAreNoEmptyStoreAndPuttingItBackEndsTheWait`, and `BackupTest` on real processes.
+`ClusterRecordTest.tablesWithoutARecordAreNoEmptyStoreAndPuttingItBackEndsTheWait`, and `BackupTest` on real processes.

@@ -24,4 +24,4 @@ So places are recorded only while all voters share one boot and network namespac
 from a store that an earlier release last wrote. A cluster on one machine waits for the store after a reboot. The record and the controller's state have new fields.
 
 **Tests.** `RestoreTest.votersOnAnotherMachineWaitForAnOperatorAndThenThatMachineIsTheirs` and `votersOnSeveralMachinesRestartElsewhereInAnOutageAndNeverRestoreUnasked`, and
-`IdentityTest.votersThatHaveLeftTheirMachineServeOnlyOnceTheStoreKnows`. `RestoreSimulationTest` draws places, and has a planted bug for the proof.
+`ClusterRecordTest.votersThatHaveLeftTheirMachineServeOnlyOnceTheStoreKnows`. `RestoreSimulationTest` draws places, and has a planted bug for the proof.

@@ -12,4 +12,4 @@ Only a backup's record, which is marked as planted, has no voters to outlive. Th
 
 **Cost.** Restoring from the store of an earlier release needs `discard-logs`. An upgrade that keeps its disks does not.
 
-**Tests.** `IdentityTest.emptyNodesDoNotReplaceAClusterOfAnEarlierReleaseUnasked`. `ReleasedDataTest` now gives the operator's word where it opens a store without disks.
+**Tests.** `ClusterRecordTest.emptyNodesDoNotReplaceAClusterOfAnEarlierReleaseUnasked`. `ReleasedDataTest` now gives the operator's word where it opens a store without disks.

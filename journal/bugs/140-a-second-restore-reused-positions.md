@@ -27,6 +27,6 @@ must go on above them, as often as that happens. An epoch has 31 bits, and the c
 
 **Cost.** Positions in a cluster that came from a backup are above 2^53, so a reader that parses JSON numbers as doubles rounds them. Tokens are text, and are not affected.
 
-**Test.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `RestoreSimulationTest.backupsAndMissingObjectsLoseNoRowAndReuseNoName`.
+**Test.** `FirstEpochsTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `RestoreSimulationTest.backupsAndMissingObjectsLoseNoRowAndReuseNoName`.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheEpochsOfARestoreThatMeetsAnEarlierOnesLeap`.

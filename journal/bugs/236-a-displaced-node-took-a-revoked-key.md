@@ -15,4 +15,4 @@ At first a new run at the same address was taken for proof that the old one had 
 **Cost.** For about 11 s after a node has come back at another address, on another machine, in a new container or after a reboot, a change of definitions or keys takes 11 s.
 The record and the controller's state have new fields. On systems other than Linux the address must still do.
 
-**Tests.** `IdentityTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain` and `aRevocationWaitsForARunWhoseAddressHasMovedToAnotherMachine`.
+**Tests.** `NodeIdTest.aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain` and `aRevocationWaitsForARunWhoseAddressHasMovedToAnotherMachine`.

@@ -25,6 +25,6 @@ Cuts could name the earliest version with the same columns. But their version is
 **Cost.** One more schema in each table for each restore, which counts toward the cluster's capacity. Checking a batch of such a table allocates up to 8 KB more for each restore.
 A batch that is written over HTTP is copied once more, to carry its long version. A native write has four more bytes.
 
-**Tests.** `RestoredColumnsTest`, `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
+**Tests.** `RestoredColumnsTest`, `FirstEpochsTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart`, `expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup`.

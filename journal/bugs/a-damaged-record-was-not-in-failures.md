@@ -10,4 +10,4 @@
 
 **Cost.** The warning comes after 3 s, not at once.
 
-**Test.** `IdentityTest.aDamagedRecordIsAFailureUntilItIsPutBack`.
+**Test.** `ClusterRecordTest.aDamagedRecordIsAFailureUntilItIsPutBack`.

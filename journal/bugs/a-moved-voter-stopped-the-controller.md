@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `IdentityTest.aMovedVoterThatWinsAnElectionInAnOutageGivesWay`.
+**Test.** `ClusterRecordTest.aMovedVoterThatWinsAnElectionInAnOutageGivesWay`.

@@ -15,6 +15,6 @@ The list has only the last 128 runs, so a run also names the last state that sho
 
 **Cost.** An operator who wants the old machine back must delete that file. The node says so.
 
-**What is left.** By reading: an old machine that is rebooted before its run has heard of its successor is not marked. It waits for the ID like any second process, and counts as an old disk if it gets it.
+**What was left.** An old machine that was rebooted before its run had heard of its successor was not marked. [The fix for that](a-rebooted-old-node-takes-its-id-back.md) has replaced the file.
 
-**Tests.** The controller's `SimulationTest.aRemovedRunIsNeverAMemberAgain`, `aDisplacedRunStaysOutAfterTheLedgerHasForgottenIt` and `IdentityTest.theFolderOfADisplacedRunStaysOutUntilAnOperatorLetsItIn` fail without the fix.
+**Tests.** The controller's `SuccessionTest.aRemovedRunIsNeverAMemberAgain` and `aDisplacedRunStaysOutAfterTheLedgerHasForgottenIt` fail without the fix.

@@ -11,6 +11,4 @@ The table then served without 30 rows that had been acknowledged as `replicated`
 
 **Cost.** A live run that a late registration from another place has displaced now restarts, in the same process.
 
-**What is left.** By reading: a run is not listed if its successor has the same address on a system that gives no place.
-
-**Test.** The controller's `SimulationTest.aDisplacedRunDoesNotGetItsIdBackWhenItsSuccessorIsDown` fails without the fix.
+**Test.** The controller's `SuccessionTest.aDisplacedRunDoesNotGetItsIdBackWhenItsSuccessorIsDown` fails without the fix.

@@ -10,4 +10,4 @@
 
 At first each restore also leapt by 18 hours' worth of versions, so [going back to an older backup](token-of-a-later-restore-is-never-lost.md) still started lower. The leap is now 4 seconds' worth.
 
-**Test.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`.
+**Test.** `FirstEpochsTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`.

@@ -13,4 +13,4 @@ Counting from its end was rejected: a leader that is paused during the read woul
 **Cost.** None. The first lease must be granted in what a read leaves of the 10 s, so that takes longer as the store nears 10 s a request, where it counts as down.
 Writes resumed after 7 s on a store at 6 s, and after 24 s (with a restart) at 8.5 s.
 
-**Tests.** `IdentityTest.aLeaderWithoutALeaseServesThoughTwoReadsOfTheRecordOutlastALease`. `RestoreSimulation` checks that no replaced leader is told so.
+**Tests.** `ClusterRecordTest.aLeaderWithoutALeaseServesThoughTwoReadsOfTheRecordOutlastALease`. `RestoreSimulation` checks that no replaced leader is told so.

@@ -17,4 +17,4 @@ An emptied bucket, or a damaged record, still counts as an outage: neither says 
 
 **Cost.** A leader that alone is routed to another cluster's bucket decides nothing [until it has given way](one-node-on-a-wrong-store-stopped-the-others.md).
 
-**Test.** `IdentityTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.
+**Test.** `ClusterRecordTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.

@@ -10,4 +10,4 @@
 
 **Cost.** One GET for each dropped view or index.
 
-**Tests.** `SweeperTest` in `derived`, and `IdentityTest.aStoreIsConfirmedOnlyWhileItHoldsThisCluster`.
+**Tests.** `SweeperTest` in `derived`, and `ClusterRecordTest.aStoreIsConfirmedOnlyWhileItHoldsThisCluster`.

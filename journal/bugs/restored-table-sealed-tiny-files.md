@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `IdentityTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster` checks the count after a restore. No test checks that its three users take it.
+**Test.** `FirstEpochsTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster` checks the count after a restore. No test checks that its three users take it.

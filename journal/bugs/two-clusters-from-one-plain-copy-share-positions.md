@@ -21,6 +21,6 @@ Whether the tables are newer than their record is still judged by the ceiling be
 
 **Cost.** Positions pass 2^53 after about 24 losses of all disks, and 14 at the least. It was over 100.
 
-**Test.** `IdentityTest.clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs` and `aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs`.
+**Test.** `FirstEpochsTest.clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs` and `aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs`.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheEpochsOfTwoClustersFromOnePlainCopyWhoseDrawsMeet`.

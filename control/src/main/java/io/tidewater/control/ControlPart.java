@@ -132,8 +132,9 @@ public final class ControlPart implements AutoCloseable {
         Joining joining = new Joining(context, store, tables, voters);
         CompletableFuture<Identity> seated = joining.proved();
         RecordCheck recordCheck = new RecordCheck(store, self);
+        Member member = voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER);
         ControllerLink link = new ControllerLink(
-                voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER),
+                member.from(joining.folderId()),
                 context.peers(),
                 voters,
                 logIncarnation,
@@ -160,9 +161,10 @@ public final class ControlPart implements AutoCloseable {
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         link.reportMemory(context.memoryBytes());
+        // The first listener, so the folder has its ID before any log takes a row.
+        link.subscribe(state -> joining.joined(link.clusterId(), self.nativeAddress(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
-        link.start(seated, joining::markSuperseded);
-        link.subscribe(state -> joining.joined(link.clusterId(), state));
+        link.start(seated, joining.joinedAt());
         joining.disproved().thenRun(link::abandon);
         joining.start(link::hearsController);
         context.metrics()

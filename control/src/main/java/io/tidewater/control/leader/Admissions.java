@@ -66,11 +66,7 @@ final class Admissions {
         if (hasLostId(registration, state)) {
             return LOST_ID.formatted(applicant.id());
         }
-        Member known = state.members().get(applicant.id());
-        if (known != null && !known.nativeAddress().equals(applicant.nativeAddress()) && !roster.isDown(known.id())) {
-            return "the other node called %s, at %s, to stop".formatted(known.id(), known.nativeAddress());
-        }
-        return null;
+        return Succession.obstacle(registration, state.members().get(applicant.id()), roster);
     }
 
     /** Why this node does not belong in that incarnation of that cluster, if it does not. */
@@ -112,7 +108,7 @@ final class Admissions {
                 && registration.identity().livedIn() == state.incarnation()
                 && !registration.identity().isOfAnotherCluster(state.ledger().clusterId());
         // At the same place, it is the registered run that has ended.
-        boolean isLacking = known == null || (known.runId() != run.runId() && !hasEnded(known, run));
+        boolean isLacking = known == null || (known.runId() != run.runId() && !Succession.hasEnded(known, run));
         return isDisplaced(registration, state.ledger()) || (isOvertaken && isLacking);
     }
 
@@ -190,14 +186,17 @@ final class Admissions {
                 .orElse(0);
     }
 
-    /** Makes members of the applicants that belong here. */
+    /** Makes members of the applicants that belong here. Those that asked while the state was in doubt are judged only now. */
     void admitInto(Draft draft, long incarnation, Roster roster) {
         fitting(incarnation, draft.ledger())
+                .filter(asked -> Succession.obstacle(
+                                asked, draft.members().get(asked.member().id()), roster)
+                        == null)
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {
                     Member known = draft.members().get(member.id());
                     if (known == null || known.runId() != member.runId() || known.state() == Member.State.GONE) {
-                        if (known != null && !hasEnded(known, member)) {
+                        if (known != null && !Succession.hasEnded(known, member)) {
                             draft.setLedger(draft.ledger()
                                     .withDisplaced(draft.ledger().displaced().with(known.runId())));
                         }
@@ -210,12 +209,6 @@ final class Admissions {
                     }
                 });
         applicants.clear();
-    }
-
-    /** A new run at the same place shows that the old one has ended. An address alone can move to another machine. */
-    private static boolean hasEnded(Member old, Member next) {
-        return old.nativeAddress().equals(next.nativeAddress())
-                && (old.place().isEmpty() || old.place().equals(next.place()));
     }
 
     private Stream<ControlProtocol.Registration> fitting(long incarnation, Ledger ledger) {

@@ -42,6 +42,7 @@ final class Contact {
     private boolean suspected;
     private boolean everAnswered;
     private long answeredAtMillis = NEVER;
+    private long aliveAtMillis = NEVER;
     private boolean referred;
     private long sentAtMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
@@ -73,6 +74,11 @@ final class Contact {
 
     boolean isDown() {
         return down;
+    }
+
+    /** Whether it has answered a sync that was sent after this time. */
+    boolean wasAliveAfter(long millis) {
+        return aliveAtMillis > millis;
     }
 
     boolean isDownFor(long millis, long nowMillis) {
@@ -206,6 +212,7 @@ final class Contact {
         everAnswered = true;
         report = answer;
         answeredAtMillis = nowMillis;
+        aliveAtMillis = sentAtMillis;
         unsaturatedAtMillis = answer.cpuPercent() < Cpu.SATURATED_PERCENT ? nowMillis : unsaturatedAtMillis;
         busyAtMillis = answer.cpuPercent() > Cpu.SPARE_PERCENT ? nowMillis : busyAtMillis;
         failed = false;

@@ -151,15 +151,11 @@ public final class Controller {
     }
 
     private Answer.Verdict verdictOn(ControlProtocol.Registration registration) {
-        if (isReplaced(registration.identity())) {
+        if (isReplaced(registration.identity()) || Admissions.hasLostId(registration, state)) {
             return Answer.Verdict.REPLACED;
         }
-        if (!Admissions.hasLostId(registration, state)) {
-            return Answer.Verdict.NONE;
-        }
-        return state.members().containsKey(registration.member().id())
-                ? Answer.Verdict.SUPERSEDED
-                : Answer.Verdict.REPLACED;
+        Member holder = state.members().get(registration.member().id());
+        return Succession.isTaken(registration, holder, roster) ? Answer.Verdict.TAKEN : Answer.Verdict.NONE;
     }
 
     private boolean isReplaced(Identity node) {

@@ -18,6 +18,7 @@ final class Members {
                 member.roles(),
                 state,
                 caughtUp,
-                member.place());
+                member.place(),
+                member.folderId());
     }
 }

@@ -279,6 +279,10 @@ final class Roster implements Health {
         return contacts.values().stream().anyMatch(Contact::isDown) ? 0 : versionKnownToAll();
     }
 
+    boolean wasAliveWithin(String nodeId, long millis) {
+        return matches(nodeId, contact -> contact.wasAliveAfter(nowMillis - millis));
+    }
+
     boolean isDown(String nodeId) {
         return matches(nodeId, Contact::isDown) || !contacts.containsKey(nodeId);
     }

@@ -26,15 +26,11 @@ import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -75,16 +71,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     private final Member self;
     private final Peers peers;
-    private final LongSupplier logIncarnation;
     private final List<String> voterIds;
     private final VoterCalls voters;
     private final Hearsay hearsay;
-    private final long registerEveryMillis;
+    private final Registrar registrar;
     private final ScheduledExecutorService applier = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller-link").daemon().factory());
-    private final ExecutorService announcer = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("cluster-listeners").daemon().factory());
-    private final AtomicBoolean announcing = new AtomicBoolean();
+    private final Announcer announcer = new Announcer(this::state);
     private final AtomicBoolean nudged = new AtomicBoolean();
     private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
@@ -100,15 +93,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** Owned by the applier. */
     private final Feed feed = new Feed(ControlState.EMPTY);
 
-    // Owned by the announcer.
-    private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
-    private ClusterState announced = ClusterState.UNKNOWN;
-
     private volatile ControlState published = ControlState.EMPTY;
     private volatile ClusterState shown = ClusterState.UNKNOWN;
     private volatile @Nullable String leader;
     private volatile long syncedAtMillis;
-    private volatile String waitingFor = "the controller to answer";
     private volatile boolean closed;
 
     public ControllerLink(
@@ -122,7 +110,6 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         this.doubtsStore = doubtsStore;
         this.self = self;
         this.peers = peers;
-        this.logIncarnation = logIncarnation;
         this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
         hearsay = new Hearsay(peers, voterIds, self.id());
@@ -130,13 +117,27 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         lease = link.lease();
         storeRenewal = new StoreRenewal(lease, () -> published, record, grant -> renew(self.runId(), grant));
         renewer = Thread.ofVirtual().name("lease-from-store").unstarted(storeRenewal);
-        // Other nodes may be a thousand, all asking at once.
-        registerEveryMillis =
-                voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
+        registrar =
+                new Registrar(self, voterIds.contains(self.id()), voters, logIncarnation, applier, new Registrar.Run() {
+                    @Override
+                    public ControlState published() {
+                        return published;
+                    }
+
+                    @Override
+                    public boolean isInformed() {
+                        return waitingFor() == null;
+                    }
+
+                    @Override
+                    public void end() {
+                        abandon();
+                    }
+                });
     }
 
-    /** @param onSuperseded runs before this run ends for having lost its ID to another process. If it fails, the run stays, and out */
-    public void start(CompletableFuture<Identity> mayRegister, Runnable onSuperseded) {
+    /** @param joinedAt see {@link ControlProtocol.Claim#joinedAt} */
+    public void start(CompletableFuture<Identity> mayRegister, @Nullable String joinedAt) {
         peers.serve(ControlProtocol.SYNC_WITH_DETOURS, this::sync);
         peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
@@ -146,7 +147,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         peers.serve(
                 ControlProtocol.HEARSAY, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
         applier.execute(this::askAround);
-        mayRegister.thenAcceptAsync(identity -> register(identity, onSuperseded), applier);
+        registrar.start(mayRegister, joinedAt);
         renewer.start();
     }
 
@@ -167,7 +168,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
-        return leader() != null && !read(NodeView::mustRegister) ? null : waitingFor;
+        return leader() != null && !read(NodeView::mustRegister) ? null : registrar.waitingFor();
     }
 
     /** Why this node holds no lease, if it holds none. It follows "Waiting for". */
@@ -272,12 +273,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public void subscribe(Consumer<ClusterState> listener) {
-        announcer.execute(() -> {
-            listeners.add(listener);
-            if (announced.incarnation() != 0) {
-                announce(listener);
-            }
-        });
+        announcer.subscribe(listener);
     }
 
     @Override
@@ -388,7 +384,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         closed = true;
         renewer.interrupt();
         applier.shutdownNow();
-        announcer.shutdownNow();
+        announcer.close();
     }
 
     private void awaitSettled(long version, Deadline deadline) {
@@ -539,63 +535,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 return;
             }
         }
-        if (!announcing.getAndSet(true)) {
-            announcer.execute(this::announceNewest);
-        }
-    }
-
-    private void announceNewest() {
-        announcing.set(false);
-        ClusterState newest = state();
-        if (newest.version() != announced.version()) {
-            announced = newest;
-            listeners.forEach(this::announce);
-        }
-    }
-
-    private void announce(Consumer<ClusterState> listener) {
-        try {
-            listener.accept(announced);
-        } catch (RuntimeException e) {
-            LOG.error("A listener failed on version {} of the cluster's state", announced.version(), e);
-        }
-    }
-
-    private void register(Identity atStart, Runnable onSuperseded) {
-        ControlState known = published;
-        Identity identity = atStart.memberOf(known);
-        CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
-        try {
-            if (waitingFor() != null) {
-                attempt = voters.ask(
-                                ControlProtocol.REGISTER,
-                                new ControlProtocol.Registration(
-                                        self, logIncarnation.getAsLong(), identity, known.version()),
-                                FORGOTTEN_MILLIS)
-                        .thenAccept(answer -> {
-                            waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor);
-                            if (answer.verdict() == Answer.Verdict.REPLACED) {
-                                replaced.complete(null);
-                            } else if (answer.verdict() == Answer.Verdict.SUPERSEDED) {
-                                giveWay(onSuperseded);
-                            }
-                        });
-            }
-        } catch (RuntimeException e) {
-            waitingFor = "this node to be able to read its logs: " + e.getMessage();
-        }
-        long pauseMillis = waitingFor() == null ? Math.max(500, registerEveryMillis) : registerEveryMillis;
-        attempt.thenRun(
-                () -> applier.schedule(() -> register(atStart, onSuperseded), pauseMillis, TimeUnit.MILLISECONDS));
-    }
-
-    private void giveWay(Runnable onSuperseded) {
-        try {
-            onSuperseded.run();
-            replaced.complete(null);
-        } catch (RuntimeException e) {
-            waitingFor = "an operator to stop this node, since another process has taken its ID: " + e.getMessage();
-        }
+        announcer.stateChanged();
     }
 
     private boolean await(BooleanSupplier condition, Deadline deadline) {

@@ -45,7 +45,8 @@ public final class Duties {
                 member.roles().stream().filter(held -> held != role).collect(Collectors.toUnmodifiableSet()),
                 member.state(),
                 member.caughtUp(),
-                member.place());
+                member.place(),
+                member.folderId());
     }
 
     static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {

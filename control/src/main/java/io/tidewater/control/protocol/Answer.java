@@ -21,12 +21,12 @@ public record Answer(
         NONE,
         /** The edit is of a revision that has passed, so no attempt at it that is still on its way can be taken. */
         OVERTAKEN,
-        /** The node's run has lived in an incarnation that a later one has replaced, or was removed. Only a new run can register. */
+        /** The node's run has lived in an incarnation that a later one has replaced, or has lost its ID. Only a new run can register. */
         REPLACED,
         /** The logs are discarded and the store has the new incarnation. The restore waits only for nodes to join it. */
         RESTORING,
-        /** Another process has the node's ID. A new run from this folder would take it back as soon as that one paused. */
-        SUPERSEDED
+        /** Another process has the node's ID, and has answered since this run began to ask for it. */
+        TAKEN
     }
 
     public static Answer done(long version) {

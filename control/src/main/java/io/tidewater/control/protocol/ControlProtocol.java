@@ -62,11 +62,24 @@ public final class ControlProtocol {
      * @param logIncarnation that of the partition logs on the node's disk, or 0 if it has none
      * @param shownInVersion the latest state that this run has seen itself in, or 0
      */
-    public record Registration(Member member, long logIncarnation, Identity identity, long shownInVersion) {
+    public record Registration(
+            Member member, long logIncarnation, Identity identity, long shownInVersion, Claim claim) {
         /** Of a run that has not been a member. */
         public Registration(Member member, long logIncarnation, Identity identity) {
-            this(member, logIncarnation, identity, 0);
+            this(member, logIncarnation, identity, 0, Claim.NEW);
         }
+    }
+
+    /**
+     * What decides whether a run may take its node's ID from another.
+     *
+     * @param joinedAt the native address at which its folder was last a member, or null if it never was. It is empty if the
+     *     folder does not say
+     * @param askingMillis for how long the run has been asking
+     * @param wasTaken whether any leader has given it {@link Answer.Verdict#TAKEN}
+     */
+    public record Claim(@Nullable String joinedAt, long askingMillis, boolean wasTaken) {
+        public static final Claim NEW = new Claim(null, 0, false);
     }
 
     /** {@code incarnation} is that of the sender's state, or 0 if it has none. */

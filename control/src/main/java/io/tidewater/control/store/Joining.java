@@ -1,5 +1,6 @@
 package io.tidewater.control.store;
 
+import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -43,14 +44,12 @@ public final class Joining implements AutoCloseable {
     /** A wrong store stays wrong until someone acts, and each attempt costs requests. */
     private static final long MAX_REFUSED_PAUSE_MILLIS = 30_000;
 
-    private static final String SUPERSEDED =
-            "another process has taken this node's ID; stop this one, or delete the file superseded in node.dir to let it take the ID back";
-
     private final ObjectStore store;
     private final Supplier<DurableTables> tables;
     private final Peers peers;
     private final StoreProof proof;
     private final MembershipFile file;
+    private final long folderId;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
@@ -84,6 +83,7 @@ public final class Joining implements AutoCloseable {
         this.store = store;
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
+        this.folderId = isNew() ? context.runId() : kept.folderId();
         this.voters = voters;
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
@@ -117,17 +117,17 @@ public final class Joining implements AutoCloseable {
 
     /** Null once the node may go on. */
     public @Nullable String waitingFor() {
-        if (proved.isDone()) {
-            return null;
-        }
-        return file.isSuperseded()
-                ? "an operator, since " + SUPERSEDED
-                : "proof that this node has the cluster's object store (%s)".formatted(trouble);
+        return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
     }
 
-    /** Keeps every later run from this folder out, until an operator says otherwise. */
-    public void markSuperseded() {
-        file.markSuperseded();
+    /** See {@link Member#folderId}. */
+    public long folderId() {
+        return folderId;
+    }
+
+    /** See {@link ControlProtocol.Claim#joinedAt}. */
+    public @Nullable String joinedAt() {
+        return isNew() ? null : Objects.requireNonNullElse(kept.joinedAt(), "");
     }
 
     /**
@@ -148,7 +148,7 @@ public final class Joining implements AutoCloseable {
     }
 
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
-    public void joined(long clusterId, ClusterState state) {
+    public void joined(long clusterId, String address, ClusterState state) {
         peers.belongTo(clusterId);
         List<Long> runs = voters.stream()
                 .map(state.members()::get)
@@ -160,7 +160,8 @@ public final class Joining implements AutoCloseable {
             restarts.incrementAndGet();
             doubts.release();
         }
-        MembershipFile.Content content = new MembershipFile.Content(clusterId, store.address(), proof.aliases());
+        MembershipFile.Content content =
+                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address);
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;
@@ -236,14 +237,15 @@ public final class Joining implements AutoCloseable {
         }
     }
 
+    private boolean isNew() {
+        return kept.equals(MembershipFile.Content.NONE);
+    }
+
     private boolean hasProof() {
         return kept.storeAddress().equals(store.address());
     }
 
     private Identity prove() {
-        if (file.isSuperseded()) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, SUPERSEDED);
-        }
         boolean holds = hasProof() && proof.stillHolds();
         // A folder of 0.3.0 lacks the voters' names for the store, so in an outage its node joins in doubt.
         contradicted =

@@ -10,22 +10,28 @@ import java.util.Map;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.jspecify.annotations.Nullable;
 
-/** Names the cluster that a node's folder belongs to, and the store that the node had proved when it joined. */
+/** Names a node's folder, the cluster that it belongs to, and the store that the node had proved when it joined. */
 final class MembershipFile {
-    /** @param aliases see {@link StoreProof#aliases}. Release 0.3.0 kept none */
+    /**
+     * Release 0.3.0 kept only the first two.
+     *
+     * @param aliases see {@link StoreProof#aliases}
+     * @param folderId that of the first run that joined from this folder
+     * @param joinedAt the native address of the latest
+     */
     record Content(
-            long clusterId, String storeAddress, @Nullable Map<String, String> aliases) {
-        static final Content NONE = new Content(0, "", Map.of());
+            long clusterId,
+            String storeAddress,
+            @Nullable Map<String, String> aliases,
+            long folderId,
+            @Nullable String joinedAt) {
+        static final Content NONE = new Content(0, "", Map.of(), 0, null);
     }
 
     private final Path path;
 
-    /** Only its presence counts, so that an operator can delete it. */
-    private final Path superseded;
-
     MembershipFile(Path nodeDirectory) {
         this.path = nodeDirectory.resolve("membership");
-        this.superseded = nodeDirectory.resolve("superseded");
     }
 
     /** A damaged file counts as none, so the proof is made again. */
@@ -40,23 +46,11 @@ final class MembershipFile {
     }
 
     void write(Content content) {
-        write(path, Records.toBytes(content));
-    }
-
-    boolean isSuperseded() {
-        return Files.exists(superseded);
-    }
-
-    void markSuperseded() {
-        write(superseded, new byte[0]);
-    }
-
-    private static void write(Path file, byte[] bytes) {
         try {
-            Files.createDirectories(file.getParent());
-            CheckedFile.write(file, bytes);
+            Files.createDirectories(path.getParent());
+            CheckedFile.write(path, Records.toBytes(content));
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + file, e);
+            throw new UncheckedIOException("Cannot write " + path, e);
         }
     }
 }

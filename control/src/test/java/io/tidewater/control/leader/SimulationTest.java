@@ -7,16 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
 import io.tidewater.control.plan.Load;
-import io.tidewater.control.protocol.Answer;
-import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Identity;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,95 +156,6 @@ class SimulationTest {
 
         assertThat(cluster.state().members().get("n1").state()).isEqualTo(Member.State.UP);
         assertThat(cluster.isServing()).isTrue();
-    }
-
-    /** Its log would count in a recovery, although its successor has acknowledged rows that it lacks. */
-    @Test
-    void aDisplacedRunDoesNotGetItsIdBackWhenItsSuccessorIsDown() {
-        Simulation cluster = new Simulation(1, 4, 0);
-        createTables(cluster, 30);
-        cluster.settle();
-        Member old = cluster.nodes.get("n3").member;
-        Member successor = new Member("n3", old.runId() + 1, "elsewhere", "", "", old.roles(), Member.State.UP, false);
-        cluster.kill("n3");
-        cluster.run(10_000);
-        cluster.register(successor);
-        cluster.run(20_000);
-        assertThat(cluster.state().members().get("n3").state()).isEqualTo(Member.State.DOWN);
-
-        List<Answer> answers = new ArrayList<>();
-        cluster.register(old, answers::add);
-        cluster.run(1_000);
-
-        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(successor.runId());
-        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.SUPERSEDED);
-    }
-
-    @Test
-    void aDisplacedRunStaysOutAfterTheLedgerHasForgottenIt() {
-        Simulation cluster = new Simulation(1, 4, 0);
-        cluster.settle();
-        Member old = cluster.nodes.get("n3").member;
-        Identity identity = Identity.UNKNOWN.memberOf(cluster.state());
-        long version = cluster.state().version();
-        cluster.kill("n3");
-        for (int run = 1; run <= 130; run++) {
-            cluster.run(10_000);
-            cluster.register(
-                    new Member("n3", old.runId() + run, "at " + run, "", "", old.roles(), Member.State.UP, false));
-        }
-        cluster.run(10_000);
-        assertThat(cluster.state().ledger().displaced().runIds()).doesNotContain(old.runId());
-
-        List<Answer> answers = new ArrayList<>();
-        cluster.register(new ControlProtocol.Registration(old, 0, identity, version), answers::add);
-        cluster.run(1_000);
-        assertThat(cluster.state().members().get("n3").runId()).isNotEqualTo(old.runId());
-        // A leader that has been deposed knows less than the node, and must not end it.
-        cluster.register(new ControlProtocol.Registration(old, 0, identity, Long.MAX_VALUE), answers::add);
-        cluster.run(1_000);
-
-        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.SUPERSEDED, Answer.Verdict.NONE);
-    }
-
-    @Test
-    void expectedFailureOfAReplacedNodeThatStartsAgainFromItsOldFolder() {
-        Simulation cluster = new Simulation(1, 4, 0);
-        cluster.settle();
-        Member old = cluster.nodes.get("n3").member;
-        Identity identity = Identity.UNKNOWN.memberOf(cluster.state());
-        cluster.kill("n3");
-        cluster.run(10_000);
-        cluster.register(new Member("n3", old.runId() + 1, "elsewhere", "", "", old.roles(), Member.State.UP, false));
-        cluster.run(10_000);
-        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(old.runId() + 1);
-
-        Member rebooted =
-                new Member("n3", old.runId() + 2, old.nativeAddress(), "", "", old.roles(), Member.State.UP, false);
-        cluster.register(new ControlProtocol.Registration(rebooted, 0, identity, 0), _ -> {});
-        cluster.run(1_000);
-
-        assertThat(cluster.state().members().get("n3").runId()).isEqualTo(rebooted.runId());
-    }
-
-    @Test
-    void aRemovedRunIsNeverAMemberAgain() {
-        Simulation cluster = new Simulation(1, 4, 0);
-        createTables(cluster, 30);
-        cluster.settle();
-        Member old = cluster.nodes.get("n3").member;
-        cluster.request(new Command.Drain("n3", true));
-        cluster.settle();
-        cluster.kill("n3");
-        cluster.run(10_000);
-        assertThat(cluster.request(new Command.Remove("n3")).refusal()).isNull();
-
-        List<Answer> answers = new ArrayList<>();
-        cluster.register(old, answers::add);
-        cluster.run(1_000);
-
-        assertThat(cluster.state().members()).doesNotContainKey("n3");
-        assertThat(answers).extracting(Answer::verdict).containsExactly(Answer.Verdict.REPLACED);
     }
 
     @Test

@@ -104,7 +104,7 @@ class HearsayTest {
                 () -> 0,
                 new RecordCheck(new MemoryObjectStore(), member),
                 () -> false);
-        link.start(new CompletableFuture<>(), () -> {});
+        link.start(new CompletableFuture<>(), null);
         opened.addAll(List.of(sockets, link));
         return new Node(sockets, member, link);
     }

@@ -105,7 +105,7 @@ class RelayTest {
                 () -> 0,
                 new RecordCheck(new MemoryObjectStore(), member),
                 () -> false);
-        link.start(new CompletableFuture<>(), () -> {});
+        link.start(new CompletableFuture<>(), null);
         opened.addAll(List.of(sockets, link));
         return new Node(sockets, member, link);
     }

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param caughtUp whether, by its last report, every replica that it holds counts toward a recovery and is not far behind,
  *     and no partition waits for a replica in its zone
  * @param place where it runs: no two running processes have the same. It is empty if the system or the release does not say
+ * @param folderId the same for all runs from one folder, or from copies of it. It is 0 for a folder that joined before release 0.4.0
  */
 public record Member(
         String id,
@@ -21,7 +22,8 @@ public record Member(
         Set<Role> roles,
         State state,
         boolean caughtUp,
-        String place) {
+        String place,
+        long folderId) {
     public enum Role {
         CONTROLLER,
         INGEST,
@@ -55,10 +57,14 @@ public record Member(
             Set<Role> roles,
             State state,
             boolean caughtUp) {
-        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "");
+        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0);
     }
 
     public Member at(String newPlace) {
-        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace);
+        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace, folderId);
+    }
+
+    public Member from(long newFolderId) {
+        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, place, newFolderId);
     }
 }

@@ -1,0 +1,98 @@
+package io.tidewater.control.link;
+
+import static io.tidewater.core.Deadline.nowMillis;
+
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Identity;
+import io.tidewater.spi.cluster.Member;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the voters to register this run, whenever it is not an informed member. */
+final class Registrar {
+    /** The run, as its link knows it. */
+    interface Run {
+        /** The latest state that has shown it. */
+        ControlState published();
+
+        boolean isInformed();
+
+        /** Only a new run can register. */
+        void end();
+    }
+
+    private static final long ANSWER_MILLIS = 3_000;
+
+    private final Member self;
+    private final VoterCalls voters;
+    private final LongSupplier logIncarnation;
+    private final ScheduledExecutorService thread;
+    private final Run run;
+    private final long everyMillis;
+
+    private volatile String waitingFor = "the controller to answer";
+    private volatile boolean wasTaken;
+
+    Registrar(
+            Member self,
+            boolean isVoter,
+            VoterCalls voters,
+            LongSupplier logIncarnation,
+            ScheduledExecutorService thread,
+            Run run) {
+        this.self = self;
+        this.voters = voters;
+        this.logIncarnation = logIncarnation;
+        this.thread = thread;
+        this.run = run;
+        // Other nodes may be a thousand, all asking at once.
+        everyMillis = isVoter ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
+    }
+
+    void start(CompletableFuture<Identity> mayRegister, @Nullable String joinedAt) {
+        mayRegister.thenAcceptAsync(identity -> register(identity, joinedAt, nowMillis()), thread);
+    }
+
+    /** What the last attempt was told to wait for. */
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    private void register(Identity atStart, @Nullable String joinedAt, long sinceMillis) {
+        ControlState known = run.published();
+        CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+        try {
+            if (!run.isInformed()) {
+                ControlProtocol.Registration registration = new ControlProtocol.Registration(
+                        self,
+                        logIncarnation.getAsLong(),
+                        atStart.memberOf(known),
+                        known.version(),
+                        new ControlProtocol.Claim(joinedAt, nowMillis() - sinceMillis, wasTaken));
+                attempt = voters.ask(ControlProtocol.REGISTER, registration, ANSWER_MILLIS)
+                        .thenAccept(this::heed);
+            }
+        } catch (RuntimeException e) {
+            waitingFor = "this node to be able to read its logs: " + e.getMessage();
+        }
+        long pauseMillis = run.isInformed() ? Math.max(500, everyMillis) : everyMillis;
+        attempt.thenRun(() ->
+                thread.schedule(() -> register(atStart, joinedAt, sinceMillis), pauseMillis, TimeUnit.MILLISECONDS));
+    }
+
+    private void heed(Answer answer) {
+        if (answer.verdict() == Answer.Verdict.REPLACED) {
+            run.end();
+        } else if (answer.verdict() == Answer.Verdict.TAKEN) {
+            wasTaken = true;
+        }
+        waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor);
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.Position;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.cluster.Assignment;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The numbers from which a cluster goes on after a restore from a backup or a plain copy. */
+class FirstEpochsTest extends ClusterFixture {
+    /** Each draws its first epoch, so there is a third in case two meet by chance. */
+    @Test
+    void clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs() throws IOException {
+        startWithTable();
+        int ceiling = nodes.record().epochCeiling();
+        byte[] copy = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
+
+        int first = goOnFrom(copy);
+
+        assertThat(first).isGreaterThan(ceiling);
+        assertThat(Position.of(first, 0)).isLessThan(1L << 53);
+        assertThat(List.of(goOnFrom(copy), goOnFrom(copy))).anyMatch(later -> later != first);
+    }
+
+    /** Those tables' pointers are of the incarnation that the record would lead to. */
+    @Test
+    void aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs() throws IOException {
+        startWithTable();
+        int issuedSince = nodes.record().epochCeiling() + 1;
+        nodes.catalog.highestEpoch = issuedSince;
+
+        int first = goOnFrom(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+
+        assertThat(first).isGreaterThan(issuedSince + 10_000);
+        assertThat(nodes.record().incarnation()).isEqualTo(3);
+    }
+
+    @Test
+    void aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster() throws IOException {
+        startWithTable();
+        ClusterRecord backup = nodes.record();
+        Instant takenAt = Instant.now();
+        int first = restore(backup, takenAt);
+        Schema once = nodes.current().table(11).definition().schema();
+        long firstVersion = nodes.current().version();
+        assertThat(restore(backup, takenAt)).isGreaterThan(first);
+        // Clients keep their routes until they see a higher version, however many changes the first cluster made.
+        assertThat(nodes.current().version()).isGreaterThan(firstVersion + 1_000_000);
+        Schema twice = nodes.current().table(11).definition().schema();
+
+        assertThat(twice.columns()).isEqualTo(READINGS.schema().columns());
+        assertThat(nodes.current().table(11).definition().fieldCount())
+                .isEqualTo(READINGS.schema().lastFieldId());
+        assertThat(twice.version()).isGreaterThan(once.version());
+        assertThat(twice.lastFieldId())
+                .isNotEqualTo(once.lastFieldId())
+                .isGreaterThanOrEqualTo(READINGS.schema().lastFieldId() + 1_000);
+
+        // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
+        backup = nodes.record();
+        assertThat(restore(backup, Instant.now().minusSeconds(100))).isGreaterThan(backup.epochCeiling() + 100);
+    }
+
+    private int restore(ClusterRecord backup, Instant takenAt) throws IOException {
+        nodes.loseDisks(VOTERS);
+        plant(backup, takenAt);
+        return firstEpochAfterStart();
+    }
+
+    private int goOnFrom(byte[] copiedRecord) throws IOException {
+        nodes.loseDisks(VOTERS);
+        nodes.store.put(RECORD, copiedRecord, soon());
+        return firstEpochAfterStart();
+    }
+
+    private int firstEpochAfterStart() {
+        nodes.start(VOTERS);
+        return Tables.assignments(nodes.awaitLeaders())
+                .mapToInt(Assignment::epoch)
+                .min()
+                .orElseThrow();
+    }
+}

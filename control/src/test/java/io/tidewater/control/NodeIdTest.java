@@ -1,0 +1,193 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Processes and folders that contend for one node's ID. */
+class NodeIdTest extends ClusterFixture {
+    @Test
+    void aReplacedNodeThatStartsAgainFromItsFolderStaysOutWhileItsSuccessorIsDown() throws IOException {
+        startWithTable();
+        join("n4");
+        long successor = replace("n4");
+
+        nodes.putBackDisk("n4");
+        nodes.machines.put("n4", "first, after a reboot");
+        nodes.start("n4");
+
+        assertStaysOut("n4", successor, "has a later folder");
+        get(nodes.part("n1").declareGone("n4", soon()));
+        get(nodes.cluster("n4").refresh(soon()));
+    }
+
+    @Test
+    void aFolderOfAnEarlierReleaseKeepsItsIdThroughAnUpgradeButNotThroughAReplacement() throws IOException {
+        record MembershipOfRelease030(long clusterId, String storeAddress) {}
+        startWithTable();
+        Path file = Files.createDirectory(root.resolve("n4")).resolve("membership");
+        byte[] old = Records.toBytes(new MembershipOfRelease030(nodes.record().clusterId(), nodes.store.address()));
+        for (String boot : List.of("first boot", "second boot")) {
+            nodes.kill(List.of("n4"));
+            CheckedFile.write(file, old);
+            nodes.machines.put("n4", boot);
+            join("n4");
+        }
+        long successor = replace("n4");
+
+        nodes.machines.put("n4", "third boot");
+        CheckedFile.write(file, old);
+        nodes.start("n4");
+
+        assertStaysOut("n4", successor, "has a later folder");
+    }
+
+    @Test
+    void aFolderKeepsItsIdThroughARebootARollbackAndAMove() throws IOException {
+        startWithTable();
+        join("n4");
+        nodes.kill("n4");
+        nodes.saveDisk("n4");
+
+        nodes.machines.put("n4", "second boot");
+        join("n4");
+        nodes.kill("n4");
+        nodes.putBackDisk("n4");
+        nodes.machines.put("n4", "third boot");
+        join("n4");
+        nodes.cutOff("n4").close();
+        join("n4");
+
+        assertThat(nodes.current().members().get("n4").runId()).isEqualTo(nodes.runId("n4"));
+    }
+
+    @Test
+    void aSecondProcessUnderALiveNodesIdStaysOutWhenThatNodeCrashes() {
+        startWithTable();
+        join("n4");
+        try (TestCluster mistake = new TestCluster(root.resolve("mistake"), nodes.store)) {
+            mistake.set("cluster.voters", nodes.setting("cluster.voters"));
+            mistake.start("n4");
+            mistake.awaitWaitingFor("n4", "was running when this one started");
+            long real = nodes.runId("n4");
+
+            nodes.kill("n4");
+            // The next leader has never seen the two together.
+            String leader = nodes.leader();
+            nodes.kill(leader);
+            nodes.awaitState("n4 is down", state -> state.members().get("n4").state() == Member.State.DOWN);
+            Deadline end = Deadline.afterMillis(2_000);
+            await("it has asked that leader", end::hasPassed);
+
+            assertThat(nodes.current().members().get("n4").runId()).isEqualTo(real);
+            join("n4");
+        }
+    }
+
+    /** The two would otherwise displace each other without end. */
+    @Test
+    void aCopyOnAnotherMachineDoesNotDisplaceANodeThatAnswersAtItsAddress() {
+        startWithTable();
+        join("n4");
+        Member real = nodes.current().members().get("n4");
+        Member copy = new Member(
+                "n4",
+                real.runId() + 1,
+                real.nativeAddress(),
+                "",
+                "",
+                real.roles(),
+                Member.State.UP,
+                false,
+                "second",
+                real.folderId());
+
+        nodes.register("n4", copy);
+
+        assertThat(nodes.current().members().get("n4").runId()).isEqualTo(real.runId());
+    }
+
+    @Test
+    void aRunThatAnotherHasDisplacedServesNoRevokedKeyAndGetsNoLeaseAgain() {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.part("n4").putCredential("key", "hash", soon()));
+        try (ControlPart old = nodes.cutOff("n4")) {
+            nodes.start("n4");
+            get(nodes.cluster("n4").refresh(soon()));
+
+            get(nodes.part("n1").removeCredential("key", soon()));
+            assertThat(old.cluster().holdsLease()).isFalse();
+
+            get(nodes.part("n1").putCredential("key", "hash", soon()));
+            Deadline end = Deadline.afterMillis(3 * Timing.STORE_POLL_MILLIS);
+            await(
+                    "it has asked the store again",
+                    () -> end.hasPassed() || old.cluster().holdsLease());
+            assertThat(old.cluster().holdsLease()).isFalse();
+        }
+    }
+
+    @Test
+    void aRevocationWaitsForARunWhoseAddressHasMovedToAnotherMachine() {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.cluster("n4").refresh(soon()));
+        get(nodes.part("n4").putCredential("key", "hash", soon()));
+        long oldRun = nodes.runId("n4");
+        try (ControlPart old = nodes.takeAddressOf("n4")) {
+            nodes.machines.put("n4", "second");
+            nodes.start("n4");
+            get(nodes.cluster("n4").refresh(soon()));
+
+            get(nodes.part("n1").removeCredential("key", soon()));
+
+            assertThat(old.cluster().holdsLease()).isFalse();
+            assertThat(nodes.record().displacedRuns()).containsExactly(oldRun);
+        }
+    }
+
+    /** Returns once its folder knows. */
+    private void join(String id) {
+        nodes.start(id);
+        CompletableFuture<ClusterState> heard = new CompletableFuture<>();
+        nodes.cluster(id).subscribe(heard::complete);
+        get(heard);
+    }
+
+    /** Saves the node's disk, and returns the run that has had its ID and address from an empty one, and is down. */
+    private long replace(String id) throws IOException {
+        nodes.kill(id);
+        nodes.saveDisk(id);
+        nodes.wipe(id);
+        nodes.machines.put(id, "second");
+        join(id);
+        long successor = nodes.runId(id);
+        nodes.kill(id);
+        nodes.awaitState(id + " is down", state -> state.members().get(id).state() == Member.State.DOWN);
+        return successor;
+    }
+
+    private void assertStaysOut(String id, long holder, String reason) {
+        await(
+                id + " has its answer",
+                () -> nodes.cluster(id).holdsLease()
+                        || String.valueOf(nodes.part(id).describe().waitingFor())
+                                .contains(reason));
+        assertThat(nodes.current().members().get(id).runId()).isEqualTo(holder);
+    }
+}
