@@ -5,25 +5,11 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Operator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Says which conditions may be tried on rows that the query as written keeps from them. */
 final class Comparisons {
     /** Two numbers of so many digits, wherever their points are, have a common DECIMAL. */
     private static final int SAFE_DIGITS = 19;
-
-    private static final Set<Operator> COMPARING = Set.of(
-            Operator.EQUAL,
-            Operator.NOT_EQUAL,
-            Operator.LESS,
-            Operator.AT_MOST,
-            Operator.GREATER,
-            Operator.AT_LEAST,
-            Operator.DISTINCT_FROM,
-            Operator.NOT_DISTINCT_FROM,
-            Operator.IN,
-            Operator.NOT_IN,
-            Operator.BETWEEN);
 
     private Comparisons() {}
 
@@ -48,7 +34,9 @@ final class Comparisons {
             return types.isEmpty();
         }
         ColumnType type = types.getFirst().orElseThrow();
-        return (COMPARING.contains(operator) || type.equals(ColumnType.BOOLEAN))
+        boolean compares =
+                operator.isComparison() || operator == Operator.DISTINCT_FROM || operator == Operator.NOT_DISTINCT_FROM;
+        return (compares || type.equals(ColumnType.BOOLEAN))
                 && operands.stream().allMatch(operand -> operand instanceof Expr.Name || suits(operand, type));
     }
 

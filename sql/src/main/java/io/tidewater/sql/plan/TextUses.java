@@ -21,7 +21,6 @@ import io.tidewater.sql.tree.SqlPrinter;
 import io.tidewater.sql.tree.TypeNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -57,16 +56,6 @@ final class TextUses {
     }
 
     private static final Expr BLANK = Expr.Literal.of("");
-    private static final Set<Operator> COMPARISONS = EnumSet.of(
-            Operator.EQUAL,
-            Operator.NOT_EQUAL,
-            Operator.LESS,
-            Operator.AT_MOST,
-            Operator.GREATER,
-            Operator.AT_LEAST,
-            Operator.IN,
-            Operator.NOT_IN,
-            Operator.BETWEEN);
 
     private final List<@Nullable Object> given;
     private final Arguments arguments;
@@ -174,7 +163,7 @@ final class TextUses {
     }
 
     private static boolean isComparison(@Nullable Expr node) {
-        return node instanceof Expr.Operation operation && COMPARISONS.contains(operation.operator());
+        return node instanceof Expr.Operation operation && operation.operator().isComparison();
     }
 
     /** The uses that nothing but functions of text make this value of. */

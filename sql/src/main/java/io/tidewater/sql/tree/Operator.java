@@ -58,6 +58,14 @@ public enum Operator {
         return symbol;
     }
 
+    /** Whether it tests a value against others, and is null if that is. */
+    public boolean isComparison() {
+        return switch (this) {
+            case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST, IN, NOT_IN, BETWEEN -> true;
+            default -> false;
+        };
+    }
+
     public Expr.Operation of(Expr... operands) {
         return new Expr.Operation(this, List.of(operands));
     }
