@@ -9,6 +9,6 @@ Merging the index's pieces failed without end, as `system.failures` said.
 
 **Fix.** A piece that is about to be merged counts as lost if it lacks a column of the table, so the index is made again. The node first asks the controller, since it may only have missed the drop.
 
-**What is left.** Such searches scan until that merge, and a piece of full size is never merged. Dropping and creating the index ends that.
+At first that was all, so searches scanned until that merge, and a piece of full size is never merged. Now a read that fails in a saved piece has it put to the same check.
 
-**Test.** `DerivedLifecycleTest.anIndexIsMadeAgainIfAnOldCopyOfTheTableHasAColumnThatItsPiecesLack`.
+**Test.** `DerivedLifecycleTest.anIndexIsMadeAgainIfAnOldCopyOfTheTableHasAColumnThatItsPiecesLack` and `aSearchFindsOutThatAPieceWhichIsNeverMergedLacksAColumn`.

@@ -380,6 +380,23 @@ class DerivedLifecycleTest {
 
     @Test
     void anIndexIsMadeAgainIfAnOldCopyOfTheTableHasAColumnThatItsPiecesLack() {
+        goOnFromACopyWithADroppedColumn();
+        for (int round = 0; round < 8; round++) {
+            write(1, 50);
+            cluster.awaitSaved(INDEX_PIECES);
+        }
+
+        awaitSearchFromPieces();
+    }
+
+    @Test
+    void aSearchFindsOutThatAPieceWhichIsNeverMergedLacksAColumn() {
+        goOnFromACopyWithADroppedColumn();
+
+        awaitSearchFromPieces();
+    }
+
+    private void goOnFromACopyWithADroppedColumn() {
         start(List.of(), List.of(INDEX));
         TableDefinition copied = table.definition();
         Schema narrower = new Schema(2, List.of(Readings.TS, Readings.FEEDER, Readings.NOTE), 6);
@@ -390,13 +407,10 @@ class DerivedLifecycleTest {
         cluster.running().forEach(cluster::kill);
         table.define(copied);
         table.restore();
-
         StageCluster.NODES.forEach(cluster::start);
-        for (int round = 0; round < 8; round++) {
-            write(1, 50);
-            cluster.awaitSaved(INDEX_PIECES);
-        }
+    }
 
+    private void awaitSearchFromPieces() {
         List<List<Object>> expected = Readings.testEveryRow(cluster, "oil", table.cut());
         await("its pieces answer", () -> {
             table.queriedRows.set(0);

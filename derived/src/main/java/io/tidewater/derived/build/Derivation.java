@@ -60,6 +60,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final SpareTime spareTime;
     private final Runnable onSaved;
     private final CatchUp catchUp;
+    private final Keeper keeper;
     private final LongAdder catchUps;
     private final LongAdder waits;
     private final long deleteAfterMillis;
@@ -115,7 +116,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         History history = new History(kind, maker, parts);
         this.catchUp = new CatchUp(state, maker, history, kind.limits(), this);
         LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
-        Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
+        this.keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
         Collector collector =
                 new Collector(id, new Listing(parts.store()), state::manifest, this::commit, deleteAfterMillis);
 
@@ -136,7 +137,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
         this.shortening = task("Merging new pieces of", workers.shortening, keeper::shortenChain)
                 .atMostEvery(upkeepMillis);
-        this.saving = task("Saving", workers.waiting, () -> save(keeper)).atMostEvery(upkeepMillis);
+        this.saving = task("Saving", workers.waiting, this::save).atMostEvery(upkeepMillis);
         this.merging = task("Merging saved pieces of", workers.waiting, keeper::mergeSaved)
                 .atMostEvery(upkeepMillis);
         this.collecting =
@@ -362,11 +363,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         collecting.wakeAfter(deleteAfterMillis);
     }
 
-    private long save(Keeper keeper) throws IOException {
+    private long save() throws IOException {
         if (state.drop(Piece::isDamaged)) {
             marking.wake();
         }
         return keeper.save();
+    }
+
+    /** A read has failed in this saved piece. */
+    public void doubt(Manifest.Entry piece) {
+        keeper.doubt(piece);
+        merging.wake();
     }
 
     public void reloadSoon() {

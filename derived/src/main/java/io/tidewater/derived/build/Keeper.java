@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public final class Keeper {
     private final Consumer<Edit> commit;
     private final long settleMillis;
     private final MergePolicy policy;
+
+    /** Only the latest, since reads go on failing until a faulty one is found. */
+    private final AtomicReference<Manifest.@Nullable Entry> doubted = new AtomicReference<>();
 
     /** The links that are being saved, which must not be merged with others meanwhile. Guarded by this. */
     private List<Chain.Link> saving = List.of();
@@ -161,8 +165,25 @@ public final class Keeper {
         }
     }
 
+    /** Has the next {@link #mergeSaved} check a piece, which may never be merged. Any thread may call. */
+    void doubt(Manifest.Entry piece) {
+        doubted.set(piece);
+    }
+
+    private void checkDoubted() {
+        Manifest.Entry entry = doubted.getAndSet(null);
+        if (entry != null && state.manifest().keys().contains(entry.key())) {
+            try (Piece piece = saved.open(entry, PieceMaker.workDeadline())) {
+                if (isOfAnotherHistory(piece)) {
+                    commit.accept(new Edit.Lose(entry.key()));
+                }
+            }
+        }
+    }
+
     /** Drops this node's saved pieces that have expired, or else merges some. */
     long mergeSaved() throws IOException {
+        checkDoubted();
         String self = parts.node().nodeId();
         Owners owners = Owners.of(parts.cluster().state(), Set.of(), self);
         List<Manifest.Entry> mine = state.manifest().pieces().stream()

@@ -222,7 +222,7 @@ final class PieceCursor implements AutoCloseable {
             picker.copy(block, Bounds.UNKNOWN, finder, hotLastFieldId, selected);
             isInsideUnsaved = !hotBlocks.isEmpty();
         } else if (scan != null) {
-            if (!scan.addNextBlockTo(selected)) {
+            if (!readBlock(scan)) {
                 endPiece();
             }
         } else if (!unsaved.isEmpty()) {
@@ -235,6 +235,17 @@ final class PieceCursor implements AutoCloseable {
             return false;
         }
         return true;
+    }
+
+    private boolean readBlock(PieceScan from) {
+        try {
+            return from.addNextBlockTo(selected);
+        } catch (TidewaterException e) {
+            if (openSaved != null && e.code() == ErrorCode.UNAVAILABLE) {
+                stage.doubt(share.saved().get(savedDone));
+            }
+            throw e;
+        }
     }
 
     private void beginSaved(Manifest.Entry entry) {
