@@ -3,11 +3,14 @@ package io.tidewater.lake;
 import static io.tidewater.lake.testing.LakeCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.task.Background;
+import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +41,32 @@ class RefusingStoreTest {
 
             cluster.store.refusesUploads = false;
             cluster.store.refusesDeletions = false;
+            cluster.awaitDurable();
+            await("nothing fails", () -> background.failing().isEmpty());
+            cluster.assertAllDurable();
+        }
+    }
+
+    @Test
+    void anUploadThatGetsNoAnswerIsReportedUntilItDoes(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
+            Background background = cluster.node(0).host().context().background();
+            cluster.writeDurably(0, 1);
+            CompletableFuture<Void> answer = new CompletableFuture<>();
+            cluster.store.afterPut = _ -> answer.join();
+            cluster.write(0, 2);
+            cluster.sealNow();
+
+            try {
+                Waiting.await(
+                        "it is reported",
+                        Deadline.afterMillis(90_000),
+                        () -> background.failing().stream()
+                                .anyMatch(failing -> failing.work().equals("Uploading sealed rows")));
+            } finally {
+                answer.complete(null);
+            }
+
             cluster.awaitDurable();
             await("nothing fails", () -> background.failing().isEmpty());
             cluster.assertAllDurable();

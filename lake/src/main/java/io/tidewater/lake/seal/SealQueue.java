@@ -30,6 +30,10 @@ public final class SealQueue {
     /** How soon a table without new rows is asked for records that have none. */
     static final long PROBE_MILLIS = 1_000;
 
+    /** A file that is not in the store this long after its rows were taken is overdue. */
+    static final long OVERDUE_MILLIS = 30_000;
+
+    private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
     private static final long NEVER = Long.MAX_VALUE;
@@ -51,8 +55,10 @@ public final class SealQueue {
         Change.@Nullable Append uploaded;
         boolean sent;
         long answeredVersion = NEVER;
+        long remindAtMillis;
 
-        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle) {
+        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle, long takenMillis) {
+            this.remindAtMillis = takenMillis + OVERDUE_MILLIS;
             this.trickle = trickle;
             this.id = id;
             this.spans = spans;
@@ -162,7 +168,7 @@ public final class SealQueue {
         // A take that was cut short by size may have left behind the rows that someone waits for.
         urgent &= bytes >= settings.sealMaxBytes() / 2;
         if (!spans.isEmpty()) {
-            seals.add(new Seal(++lastId, spans, bytes, trickleDue));
+            seals.add(new Seal(++lastId, spans, bytes, trickleDue, nowMillis));
         }
         return lastId;
     }
@@ -170,6 +176,17 @@ public final class SealQueue {
     public void uploaded(long sealId, Change.Append append) {
         find(sealId).ifPresent(seal -> seal.uploaded = append);
         takeBytes = Math.min(settings.sealMaxBytes(), 2 * takeBytes);
+    }
+
+    /** True every few seconds while a file is overdue. */
+    boolean remindsOfUpload(long nowMillis) {
+        for (Seal seal : seals) {
+            if (seal.uploaded == null && nowMillis >= seal.remindAtMillis) {
+                seal.remindAtMillis = nowMillis + REMINDER_MILLIS;
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The seal's file could not be made. */

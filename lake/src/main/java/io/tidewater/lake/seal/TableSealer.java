@@ -184,6 +184,7 @@ public final class TableSealer implements AutoCloseable {
         if (hurried.getAndSet(false)) {
             queue.hurry();
         }
+        watchUploads();
         queue.toSend(Threads.nowMillis()).forEach(attempt -> send(attempt, latest.committer()));
 
         // Raised before the backlog is read, so that progress in between is not slept through.
@@ -239,6 +240,19 @@ public final class TableSealer implements AutoCloseable {
             markedVersion = root.version();
         }
         placement = latest;
+    }
+
+    /** An upload that gets no answer may take many minutes to fail. One that has failed keeps its own reason. */
+    private void watchUploads() {
+        if (queue.remindsOfUpload(Threads.nowMillis())) {
+            String reason = uploading.error();
+            uploading.failed(new TidewaterException(
+                    ErrorCode.TIMEOUT,
+                    reason.isEmpty()
+                            ? "A file has been on its way to the store for over %d s"
+                                    .formatted(SealQueue.OVERDUE_MILLIS / 1_000)
+                            : reason));
+        }
     }
 
     private void watchForGap(Root root) {
