@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Producer;
+import io.tidewater.client.QueryResult;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.server.InProcessCluster.Answer;
 import io.tidewater.server.http.Json;
+import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -232,6 +235,25 @@ class KeysTest {
         post(ADMIN, "/v1/keys", Map.of("principal", "", "read", List.of("*"))).error(400, "INVALID_REQUEST");
         post(ADMIN, "/v1/keys", Map.of("principal", "x", "read", List.of("typo")))
                 .error(404, "NOT_FOUND");
+    }
+
+    /** It waits less than the 60 s after which any unread result is dropped. */
+    @Test
+    void aNativeResultEndsWhenItsNextPageIsRefused() {
+        String key = key("pager", "read", "*");
+        String running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND principal = 'pager'";
+        try (TidewaterClient client = cluster.client().key(key).build();
+                QueryResult result = client.query("FROM range(30000000)")) {
+            assertThat(sql(ADMIN, running).ok().at("/rows/0/0").asInt()).isOne();
+            revoke(key);
+
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> result.forEach(_ -> {}));
+
+            Waiting.await(
+                    "the query ends",
+                    Deadline.afterMillis(30_000),
+                    () -> sql(ADMIN, running).ok().at("/rows/0/0").asInt() == 0);
+        }
     }
 
     private static void addRow(TidewaterClient client, String table, String producerId, Object... values) {

@@ -68,7 +68,8 @@ final class Cursors {
         return waiting.result();
     }
 
-    private void drop(long cursor) {
+    /** It may block. */
+    void drop(long cursor) {
         QueryResult result = take(cursor);
         if (result != null) {
             result.close();

@@ -68,9 +68,7 @@ public final class NativeEndpoints {
                 ClientProtocol.NODES,
                 (_, _) -> CompletableFuture.completedFuture(
                         routes.addresses(services.cluster().state())));
-        servePages(
-                ClientProtocol.NEXT_PAGE,
-                (request, _, abandoned) -> services.workers().query(() -> cursors.next(request, abandoned)));
+        dispatcher.serveLong(ClientProtocol.NEXT_PAGE, this::nextPage, cursors::whenTaken);
         serveLong(
                 ClientProtocol.WAIT,
                 (request, caller, abandoned) -> services.await(
@@ -158,6 +156,18 @@ public final class NativeEndpoints {
                     .whenComplete((_, _) -> memory.close());
         } catch (RuntimeException e) {
             memory.close();
+            throw e;
+        }
+    }
+
+    /** A client asks for a page only once, so a refusal ends its result. */
+    private CompletableFuture<QueryPage> nextPage(
+            QueryPage.Next request, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
+        try {
+            valid(caller);
+            return services.workers().query(() -> cursors.next(request, abandoned));
+        } catch (RuntimeException e) {
+            Thread.startVirtualThread(() -> cursors.drop(request.cursor()));
             throw e;
         }
     }
