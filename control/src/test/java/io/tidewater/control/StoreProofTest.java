@@ -89,7 +89,7 @@ class StoreProofTest extends ClusterFixture {
     }
 
     @Test
-    void expectedFailureOfANodeWhoseOnlyVoterHasAnotherNameForItsStore() {
+    void aNodeGoesOnCommittingThoughItsOnlyVoterHasAnotherNameForTheStore() {
         startWithTable();
         nodes.start("n4");
         await("n4 has joined", this::hasJoined);
@@ -101,7 +101,10 @@ class StoreProofTest extends ClusterFixture {
 
         nodes.kill(List.of("n1", "n2"));
 
-        await("it doubts its sound store", () -> nodes.cluster("n4").doubtsStore());
+        await("n4 misses the controller", () -> !nodes.cluster("n4").hearsController());
+        Deadline end = Deadline.afterMillis(5_000);
+        await("it has asked the voters several times", end::hasPassed);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,9 @@ final class StoreProof {
      * Whether a voter sees a probe in the store at this address.
      *
      * @param receipt the nonce of what it has written there since, or {@link #NO_PROBE}
-     * @param isProved whether the voter has a proof of its own
+     * @param provedNames all the addresses that the voter knows for that store, or none while it has no proof of its own
      */
-    record Sighting(boolean seen, long receipt, String storeAddress, boolean isProved) {}
+    record Sighting(boolean seen, long receipt, String storeAddress, Set<String> provedNames) {}
 
     private static final Method<Question, Sighting> WITNESS = Method.of(
                     120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class)
@@ -93,7 +94,7 @@ final class StoreProof {
             receipt = newNonce();
             store.put(keyOf(receipt), FIRST, soon());
         }
-        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean());
+        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean() ? names() : Set.of());
     }
 
     private boolean sees(long nonce) {
@@ -107,26 +108,37 @@ final class StoreProof {
 
     /** Whether an earlier proof still holds. It needs no store, and fails with UNAVAILABLE while too few voters answer. */
     boolean stillHolds() {
-        Poll poll = poll(new Question(NO_PROBE, false), ADDRESS_MILLIS, this::hasKnownAddress);
-        if (!poll.carried() && poll.against().isEmpty()) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "most voters must be up" + poll.trouble());
-        }
+        Poll poll = askAddresses();
         if (poll.carried()) {
             nameStore();
+        } else if (!isMost(poll.sightings().size()) && !hasStranger(poll)) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "most voters must be up" + poll.trouble());
         }
         return poll.carried();
     }
 
-    /** Whether the proof does not hold, and a voter has proved a store at an unknown address, as none with a typo can. */
+    /** Whether the proof does not hold, and some voter will not talk to this node. */
     boolean isChallenged() {
-        Set<String> proved = ConcurrentHashMap.newKeySet();
-        Poll poll = poll(new Question(NO_PROBE, false), ADDRESS_MILLIS, (voter, sighting) -> {
-            if (sighting.isProved()) {
-                proved.add(voter);
-            }
-            return hasKnownAddress(voter, sighting);
-        });
-        return !poll.carried() && poll.against().stream().anyMatch(proved::contains);
+        Poll poll = askAddresses();
+        return !poll.carried() && hasStranger(poll);
+    }
+
+    private Poll askAddresses() {
+        return poll(new Question(NO_PROBE, false), ADDRESS_MILLIS, this::hasKnownAddress);
+    }
+
+    /**
+     * Whether a voter has proved a store for which it shares no address with this node. One with a typo has no proof, and
+     * one with a gateway of its own knows other voters' addresses too.
+     */
+    private boolean hasStranger(Poll poll) {
+        return poll.sightings().values().stream()
+                .map(Sighting::provedNames)
+                .anyMatch(theirs -> !theirs.isEmpty() && Collections.disjoint(theirs, names()));
+    }
+
+    private boolean isMost(int count) {
+        return count > voters.size() / 2;
     }
 
     private boolean hasKnownAddress(String voter, Sighting sighting) {
@@ -134,10 +146,14 @@ final class StoreProof {
                 || sighting.storeAddress().equals(aliases.get(voter));
     }
 
-    private synchronized void nameStore() {
+    private Set<String> names() {
         Set<String> addresses = new HashSet<>(aliases.values());
         addresses.add(store.address());
-        peers.nameStore(addresses);
+        return addresses;
+    }
+
+    private synchronized void nameStore() {
+        peers.nameStore(names());
     }
 
     /** Fails with UNAVAILABLE if it cannot tell yet, and with INVALID_REQUEST if the store is wrong. Repeat it after either. */
@@ -226,7 +242,8 @@ final class StoreProof {
     }
 
     /** @param ended completes once every voter has answered or failed, with the words for a failure */
-    private record Poll(boolean carried, List<String> against, CompletableFuture<String> ended) {
+    private record Poll(
+            boolean carried, List<String> against, Map<String, Sighting> sightings, CompletableFuture<String> ended) {
         String trouble() {
             return ended.join();
         }
@@ -235,14 +252,20 @@ final class StoreProof {
     /** Returns as soon as most voters agree, and otherwise when all have had their time. {@code agrees} may block. */
     private Poll poll(Question question, long timeoutMillis, BiPredicate<String, Sighting> agrees) {
         Map<String, Boolean> answers = new TreeMap<>();
+        Map<String, Sighting> sightings = new ConcurrentHashMap<>();
         CompletableFuture<Void> majority = new CompletableFuture<>();
         CompletableFuture<?>[] calls = voters.stream()
                 .map(voter -> peers.call(voter, WITNESS, question, timeoutMillis)
-                        .thenApplyAsync(sighting -> agrees.test(voter, sighting), Thread::startVirtualThread)
+                        .thenApplyAsync(
+                                sighting -> {
+                                    sightings.put(voter, sighting);
+                                    return agrees.test(voter, sighting);
+                                },
+                                Thread::startVirtualThread)
                         .thenAccept(agreed -> {
                             synchronized (answers) {
                                 answers.put(voter, agreed);
-                                if (answering(true, answers).size() > voters.size() / 2) {
+                                if (isMost(answering(true, answers).size())) {
                                     majority.complete(null);
                                 }
                             }
@@ -254,7 +277,7 @@ final class StoreProof {
                         : ": " + TidewaterException.from(failure).getMessage());
         Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(majority, ended));
         synchronized (answers) {
-            return new Poll(majority.isDone(), answering(false, answers), ended);
+            return new Poll(majority.isDone(), answering(false, answers), Map.copyOf(sightings), ended);
         }
     }
 
