@@ -11,6 +11,6 @@ The address went back to the old machine, which woke. Up to 9 of 30 `replicated`
 
 **Cost.** The answer of a replica that has restarted is taken only once the leader has heard of its registration.
 
-**What is left.** By reading: a serving leader takes such a run's acknowledgements until the controller has told it to end.
+**What was left.** A serving leader [still took such a run's acknowledgments](a-leader-counted-a-replaced-process.md).
 
 **Test.** `DisplacedRunTest.itsAnswerToAFenceMakesNoQuorum` fails without the fix.

@@ -16,9 +16,9 @@ class HeardVersionTest {
         HeardVersion other = new HeardVersion(() -> state(5));
         HeardVersion follower = new HeardVersion(() -> state(own.get()));
 
-        follower.open(leader.stamp(new Envelope(2, 1, null)));
+        follower.open(leader.stamp(new Envelope(2, 1, 0, null)));
         assertThat(follower.isKnownHere()).as("another incarnation").isTrue();
-        follower.open(other.stamp(other.open(leader.stamp(new Envelope(1, 1, null)))));
+        follower.open(other.stamp(other.open(leader.stamp(new Envelope(1, 1, 0, null)))));
         assertThat(follower.isKnownHere()).isFalse();
         own.set(7);
         assertThat(follower.isKnownHere()).isTrue();

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 public final class EnvelopeCodec implements Codec<Envelope> {
     @Override
     public void encode(Envelope envelope, ByteBuf out) {
-        out.writeLong(envelope.incarnation()).writeLong(envelope.runId());
+        out.writeLong(envelope.incarnation()).writeLong(envelope.runId()).writeLong(envelope.stateVersion());
         switch (envelope.message()) {
             case Ping(long sentMillis, long session, boolean behind, Demand demand) ->
                 writeDemand(
@@ -78,6 +78,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         MemorySegment view = MemorySegment.ofBuffer(in.nioBuffer());
         long incarnation = in.readLong();
         long runId = in.readLong();
+        long stateVersion = in.readLong();
         int tag = in.readByte();
         Message message = switch (tag) {
             case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readDemand(in));
@@ -93,7 +94,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 11 -> new Message.Vouched(in.readLong(), readItems(in, view));
             default -> throw new IllegalArgumentException("No log message has tag " + tag);
         };
-        return new Envelope(incarnation, runId, message);
+        return new Envelope(incarnation, runId, stateVersion, message);
     }
 
     private static void writeItems(List<Item> items, ByteBuf out) {

@@ -2,12 +2,14 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.log.replica.Backlog;
 import io.tidewater.log.wal.Wal;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What every part of one node's protocol shares. */
 record Local(
         String nodeId,
         long runId,
+        LongSupplier stateVersion,
         Limits limits,
         Surroundings world,
         RandomGenerator random,
@@ -19,6 +21,6 @@ record Local(
     }
 
     void send(String to, Message message) {
-        world.send(to, new Envelope(wal.incarnation(), runId, message));
+        world.send(to, new Envelope(wal.incarnation(), runId, stateVersion.getAsLong(), message));
     }
 }

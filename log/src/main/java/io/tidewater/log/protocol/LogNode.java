@@ -79,7 +79,15 @@ public final class LogNode {
         Backlog backlog =
                 new Backlog(limits.heapRecords(), new ProducerBudget(limits.producers(), limits.shelfBytes()));
         local = new Local(
-                nodeId, runId, limits, world, random, wal, backlog, new FairShares(backlog, limits.backlogBytes()));
+                nodeId,
+                runId,
+                this::stateVersion,
+                limits,
+                world,
+                random,
+                wal,
+                backlog,
+                new FairShares(backlog, limits.backlogBytes()));
         reader = new HotReader(wal);
         partitions = new Partitions(local, reader);
         leaders = new Leaders(local, partitions);
@@ -141,7 +149,7 @@ public final class LogNode {
     public void onMessage(String from, Envelope envelope) {
         if (!isRegistered()
                 || envelope.incarnation() != partitions.state().incarnation()
-                || isDisplaced(from, envelope.runId())) {
+                || isDisplaced(from, envelope)) {
             return;
         }
         switch (envelope.message()) {
@@ -367,6 +375,10 @@ public final class LogNode {
         proofs.finishTurn();
     }
 
+    private long stateVersion() {
+        return partitions.state().version();
+    }
+
     private boolean isRegistered() {
         return partitions.state().incarnation() != 0;
     }
@@ -389,16 +401,22 @@ public final class LogNode {
     }
 
     /**
-     * Whether another run of that node is the registered one, and still pings. Once that falls silent any run is heard, since
-     * this node's state may be old.
+     * Whether the sender has lost its ID, as a state no older than its own shows. If this node's is older, the sender may be a
+     * new run, and is heard unless the registered one still pings.
      */
-    private boolean isDisplaced(String nodeId, long runId) {
-        Upstream known = upstreams.get(nodeId);
-        if (known == null || known.runId() == runId || local.now() >= known.grantedUntilMillis()) {
+    private boolean isDisplaced(String nodeId, Envelope envelope) {
+        Member registered = partitions.state().members().get(nodeId);
+        if (registered != null && registered.runId() == envelope.runId()) {
             return false;
         }
-        Member registered = partitions.state().members().get(nodeId);
-        return registered != null && registered.runId() == known.runId();
+        if (envelope.stateVersion() <= stateVersion()) {
+            return true;
+        }
+        Upstream known = upstreams.get(nodeId);
+        return registered != null
+                && known != null
+                && known.runId() == registered.runId()
+                && local.now() < known.grantedUntilMillis();
     }
 
     private Upstream upstream(String nodeId, long runId) {

@@ -15,12 +15,16 @@ import org.junit.jupiter.api.Test;
 
 /** A process that was replaced under its node's ID, and has woken. It hears no news, and pings its former peers. */
 class DisplacedRunTest {
+    /** With this version of the state, a receiver cannot tell the run from a new one. */
+    private static final long NEWER = Long.MAX_VALUE;
+
     private final Scene scene = new Scene(1);
 
     @Test
     void itsPingsDoNotEndItsSuccessorsSessions() {
         SimNode leader = scene.node(0);
-        Envelope ping = new Envelope(1, leader.runId() + 1, new Message.Ping(0, 0, false, new Demand(0, 0, 0, 0)));
+        Envelope ping =
+                new Envelope(1, leader.runId() + 1, NEWER, new Message.Ping(0, 0, false, new Demand(0, 0, 0, 0)));
         for (SimNode follower : List.of(scene.node(1), scene.node(2))) {
             scene.scheduler.every(100, 100, () -> scene.world.network.send(leader, follower, ping));
         }
@@ -30,6 +34,31 @@ class DisplacedRunTest {
         scene.world.network.bytesPerMilli = write.batch.sizeBytes() / 300;
 
         assertThat(scene.write(write, Level.REPLICATED).problem()).isNull();
+    }
+
+    /** Its successor lacks those rows, and would make a quorum with the third replica. */
+    @Test
+    void itsAcknowledgmentsMakeNoRowReplicated() {
+        scene.lake.down = true;
+        scene.controller.failsOver = false;
+        scene.controller.displace(scene.node(1));
+        scene.scheduler.runFor(100);
+        scene.world.network.cut(scene.node(0), scene.node(2));
+
+        assertThat(scene.write(0, 5, Level.REPLICATED).problem()).isNotNull();
+    }
+
+    /** Such a leader would otherwise be left without a quorum until it heard from the controller. */
+    @Test
+    void aLeaderWhoseStateIsOldHearsARestartedFollower() {
+        scene.controller.failsOver = false;
+        scene.controller.setReachable(scene.node(0), false);
+        scene.node(1).kill();
+        scene.node(1).start();
+        scene.scheduler.runFor(3_000);
+        scene.world.network.cut(scene.node(0), scene.node(2));
+
+        assertThat(scene.write(0, 5, Level.REPLICATED).problem()).isNull();
     }
 
     @Test
@@ -50,7 +79,8 @@ class DisplacedRunTest {
                 scene.controller.assignment(0).epoch(),
                 new Item.Fenced(LogSummary.NO_LOG, LogMark.START, true, List.of()));
         scene.node(2)
-                .step(log -> log.onMessage("n1", new Envelope(1, displacedRunId, new Message.Tell(List.of(answer)))));
+                .step(log ->
+                        log.onMessage("n1", new Envelope(1, displacedRunId, NEWER, new Message.Tell(List.of(answer)))));
         scene.scheduler.runFor(1_000);
         scene.node(0).start();
         scene.node(1).start();

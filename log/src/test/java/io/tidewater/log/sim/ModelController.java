@@ -91,6 +91,12 @@ public final class ModelController implements ControlPlane {
         publish();
     }
 
+    /** Gives the node's ID to a run that never answers. The one that has lost it hears nothing of that. */
+    void displace(SimNode node) {
+        members.put(node.id(), new Member(node.id(), node.runId() + 1, "", "", "", Set.of(), Member.State.UP, false));
+        publish();
+    }
+
     /** A run that is still there is welcomed back after a while. */
     public void declareDown(String nodeId) {
         if (members.get(nodeId).state() == Member.State.UP) {
