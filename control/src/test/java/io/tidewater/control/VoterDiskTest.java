@@ -35,6 +35,44 @@ class VoterDiskTest extends ClusterFixture {
     private static final String SNAPSHOT = "snapshot.\\d+_\\d+";
 
     /** Plain Raft lets n2 and n3 elect a leader here, and the second table is lost. The store is down, so it is no help. */
+    /** The third voter answers from the later incarnation, which the store cannot confirm. */
+    @Test
+    void disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen() throws IOException {
+        List<String> old = List.of("n1", "n2");
+        startWithTable();
+        nodes.kill("n3");
+        get(nodes.part("n1").declareGone("n3", soon()));
+        get(nodes.cluster("n2").refresh(soon()));
+        nodes.kill(old);
+        for (String id : old) {
+            nodes.saveDisk(id);
+        }
+        nodes.loseDisks(VOTERS);
+        nodes.start(VOTERS);
+        get(nodes.part("n3").discardLogs(soon()));
+        long restored = nodes.awaitLeaders().incarnation();
+        get(nodes.cluster("n3").refresh(soon()));
+        nodes.kill(old);
+        for (String id : old) {
+            nodes.putBackDisk(id);
+            nodes.logs.remove(id);
+        }
+        nodes.store.setDown(true);
+
+        nodes.start(old);
+
+        for (String id : old) {
+            await(
+                    id + " has heard n3",
+                    () -> nodes.cluster(id).holdsLease()
+                            || String.valueOf(nodes.part(id).describe().votingTrouble())
+                                    .contains("the object store to confirm"));
+        }
+        assertThat(old).noneMatch(id -> nodes.cluster(id).holdsLease());
+        nodes.store.setDown(false);
+        assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(restored);
+    }
+
     @Test
     void anOldDiskCannotOutvoteTheOnlyCopyOfACommit() throws IOException {
         startWithTable();

@@ -24,10 +24,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -190,8 +192,12 @@ public final class Voter implements AutoCloseable {
         }
         List<String> unheard = current.gate().waitingFor();
         if (!unheard.isEmpty()) {
-            return "voters %s to answer, since the disk of %s may be old after its restart"
-                    .formatted(String.join(", ", unheard), self);
+            List<String> unvouched = current.gate().unvouched();
+            return unvouched.containsAll(unheard)
+                    ? "voters %s to answer from this incarnation, or the object store to confirm their later one, since the disk of %s may be from before a restore"
+                            .formatted(String.join(", ", unheard), self)
+                    : "voters %s to answer, since the disk of %s may be old after its restart"
+                            .formatted(String.join(", ", unheard), self);
         }
         return catchingUp ? catchingUp() : null;
     }
@@ -366,15 +372,18 @@ public final class Voter implements AutoCloseable {
             Standing own = current.standing();
             catchingUp = current.gate().needsAnswers(own.end());
             if (catchingUp) {
-                Map<String, Standing> answers = vouchedStandings(own);
+                Map<String, Standing> all = ask(voters, STANDING, Empty.VALUE);
+                Map<String, Standing> answers = vouched(own, all);
                 answers.put(self, current.standing());
                 if (isOutdated(current, answers)) {
                     return true;
                 }
-                current.gate().hear(answers);
+                Set<String> later = new HashSet<>(all.keySet());
+                later.removeAll(answers.keySet());
+                current.gate().hear(answers, later);
                 firstRound.complete(null);
                 awaitAlarm(ROUND_MILLIS);
-            } else if (own.blank() && isOutdated(current, vouchedStandings(own))) {
+            } else if (own.blank() && isOutdated(current, vouched(own, ask(voters, STANDING, Empty.VALUE)))) {
                 return true;
             } else {
                 watchLeader(current);
@@ -384,8 +393,8 @@ public final class Voter implements AutoCloseable {
     }
 
     /** A voter that has gone on in another store counts as silent. */
-    private Map<String, Standing> vouchedStandings(Standing own) {
-        Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
+    private Map<String, Standing> vouched(Standing own, Map<String, Standing> all) {
+        Map<String, Standing> answers = new TreeMap<>(all);
         answers.values().removeIf(other -> !voucher.vouchesFor(own.incarnation(), other.incarnation()));
         return answers;
     }

@@ -24,6 +24,7 @@ final class VoterGate {
     private final Set<String> excused = new HashSet<>();
 
     private List<String> unheard;
+    private List<String> unvouched = List.of();
     private boolean open;
     private long floorTerm;
     private Standing.LogEnd floorEnd = Standing.LogEnd.EMPTY;
@@ -60,8 +61,13 @@ final class VoterGate {
         return open;
     }
 
-    /** Takes one round of answers, this voter's own among them. All were asked for after this run began. */
-    synchronized void hear(Map<String, Standing> answers) {
+    /**
+     * Takes one round of answers, this voter's own among them. All were asked for after this run began.
+     *
+     * @param later voters that have answered from a later incarnation, which the store has not confirmed. That a log from before
+     *     it has them as gone says nothing
+     */
+    synchronized void hear(Map<String, Standing> answers, Set<String> later) {
         excused.removeAll(answers.keySet());
         Map<String, Standing> current = new HashMap<>(answers);
         current.values().removeIf(standing -> isOutdated(standing, answers.values()));
@@ -71,8 +77,9 @@ final class VoterGate {
         unheard = voters.stream()
                 .filter(voter -> !current.containsKey(voter))
                 .filter(voter -> voter.equals(self)
-                        || !(excused.contains(voter) || highest.gone().contains(voter)))
+                        || !(excused.contains(voter) || (highest.gone().contains(voter) && !later.contains(voter))))
                 .toList();
+        unvouched = unheard.stream().filter(later::contains).toList();
         if (!unheard.isEmpty()) {
             return;
         }
@@ -93,6 +100,11 @@ final class VoterGate {
     /** The voters that it still waits for. It is empty once the gate has opened. */
     synchronized List<String> waitingFor() {
         return open ? List.of() : unheard;
+    }
+
+    /** Those of them that do answer, but from a later incarnation. */
+    synchronized List<String> unvouched() {
+        return open ? List.of() : unvouched;
     }
 
     synchronized boolean needsAnswers(Standing.LogEnd ownEnd) {
