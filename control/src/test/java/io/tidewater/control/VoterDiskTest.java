@@ -34,7 +34,6 @@ class VoterDiskTest extends ClusterFixture {
     private static final TableDefinition NOTES = Tables.table(12, "notes", 3);
     private static final String SNAPSHOT = "snapshot.\\d+_\\d+";
 
-    /** Plain Raft lets n2 and n3 elect a leader here, and the second table is lost. The store is down, so it is no help. */
     /** The third voter answers from the later incarnation, which the store cannot confirm. */
     @Test
     void disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen() throws IOException {
@@ -73,6 +72,7 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(restored);
     }
 
+    /** Plain Raft lets n2 and n3 elect a leader here, and the second table is lost. The store is down, so it is no help. */
     @Test
     void anOldDiskCannotOutvoteTheOnlyCopyOfACommit() throws IOException {
         startWithTable();
