@@ -12,9 +12,11 @@ a lease, so the old nodes have stopped before it serves. An outage does not end 
 
 An emptied bucket, or a damaged record, still counts as an outage: neither says that the cluster has a successor. A leader that cannot reach the store cannot be stopped, as with any restore.
 
-**Still open.** A reviewer (a model) saw that the stop lasts one term, so a leader that is elected while the store is down serves again. No fix has been tried; the stop could go into the controller's log.
-`WrongStoreTest` has it as an expected failure.
+**A second fix.** A reviewer (a model) saw that the stop lasted one term, so a leader that was elected while the store was down served again. The stop for a later incarnation had the same gap.
+Both findings now go into the controller's log, and only a leader that reads its own record, or starts an incarnation, takes them out. One that dies before that commit leaves its successor as if nobody had looked.
+The first attempt also logged it after a majority of disks was lost. That would have ended the voters' doubt of their log; such a leader serves nothing anyway.
 
-**Cost.** A leader that alone is routed to another cluster's bucket decides nothing [until it has given way](one-node-on-a-wrong-store-stopped-the-others.md).
+**Cost.** A leader that alone is routed to another cluster's bucket decides nothing [until it has given way](one-node-on-a-wrong-store-stopped-the-others.md). If the store goes down just then, the next one waits for it. The ledger has one more field.
 
 **Test.** `ClusterRecordTest.nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack`. With the tester's script, the old nodes now refuse every read and write.
+`ReplacedTest`, and the two tests of `WrongStoreTest` for a leader that is elected in an outage, show the second fix.

@@ -84,9 +84,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     /** When the keeper last began a look at the record that has ended, with an answer or without. */
     private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
 
-    /** Whether the last record that the keeper could place was another cluster's, as after a backup is restored in place. */
-    private volatile boolean evicted;
-
     private volatile Map<String, String> forgottenPlaces = Map.of();
     private volatile @Nullable String storeTrouble;
     private volatile boolean ended;
@@ -142,7 +139,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
-            controller.awaitRecord(evicted || mayBeReplaced() || invitesRestore());
+            controller.awaitRecord(mayBeReplaced() || invitesRestore());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -288,12 +285,12 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void notReplacedAt(long millis) {
         lookedAtMillis = millis;
-        evicted = false;
+        around.thread().execute(() -> handle(current -> current.noteReplaced(false)));
     }
 
     @Override
-    public void foundAnotherCluster() {
-        evicted = true;
+    public void foundSuccessor() {
+        around.thread().execute(() -> handle(current -> current.noteReplaced(true)));
     }
 
     @Override

@@ -99,7 +99,7 @@ class ClusterRecordTest extends ClusterFixture {
         byte[] own = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
 
-        // A leader that is elected during the outage has seen no record, so it serves. The scene needs one term.
+        // A leader that falls before it has logged its finding leaves the next one to serve. The scene needs one term.
         Deadline patience = Deadline.afterMillis(120_000);
         List<String> ballots;
         List<String> serving;

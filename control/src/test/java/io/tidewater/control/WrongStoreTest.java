@@ -43,31 +43,66 @@ class WrongStoreTest extends ClusterFixture {
     /** Each new leader would renew the leases. */
     @Test
     void votersThatAllHaveTheWrongStoreDoNotTakeTurns() throws IOException {
+        startWithTable();
         loseTheStoreToAnotherCluster();
     }
 
-    /** Only the leader that saw the other cluster's record knows of it, and only for its term. */
     @Test
-    void expectedFailureOfALeaderThatIsElectedInAnOutageAfterTheStoreWasTaken() throws IOException {
+    void aLeaderThatIsElectedInAnOutageStaysStoppedUntilItsOwnRecordIsBack() throws IOException {
+        startWithTable();
+        byte[] own = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         loseTheStoreToAnotherCluster();
-        nodes.store.setDown(true);
 
+        assertStaysStoppedAfterARestartInAnOutage();
+
+        nodes.store.setDown(false);
+        nodes.store.put(RECORD, own, soon());
+        nodes.create(Tables.table(12, "notes", 3));
+        restartInAnOutage();
+        nodes.awaitLeaders();
+    }
+
+    @Test
+    void aLeaderThatIsElectedInAnOutageStaysStoppedBesideALaterIncarnation() {
+        startWithTable();
+        try (TestCluster second = new TestCluster(root.resolve("second"), nodes.store)) {
+            second.start(VOTERS);
+            second.awaitWaitingFor("n1", "a cluster whose voters are at");
+            get(second.part("n1").discardLogs(soon()));
+            second.awaitLeaders();
+        }
+        awaitNoneServes();
+
+        assertStaysStoppedAfterARestartInAnOutage();
+    }
+
+    private void assertStaysStoppedAfterARestartInAnOutage() {
+        restartInAnOutage();
+        await(
+                "one serves, or the leader has tried the store",
+                () -> VOTERS.stream()
+                        .anyMatch(id -> nodes.cluster(id).holdsLease()
+                                || String.valueOf(nodes.part(id).describe().waitingFor())
+                                        .contains("has not been replaced (")));
+        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
+    }
+
+    private void restartInAnOutage() {
+        nodes.store.setDown(true);
         nodes.killAll();
         nodes.start(VOTERS);
-
-        await(
-                "one serves again",
-                () -> VOTERS.stream().anyMatch(id -> nodes.cluster(id).holdsLease()));
     }
 
     private void loseTheStoreToAnotherCluster() throws IOException {
-        startWithTable();
         putAnotherCluster(nodes.store);
 
         await(
                 "the leader knows",
                 () -> VOTERS.stream().anyMatch(id -> nodes.part(id).hasWrongStore()));
+        awaitNoneServes();
+    }
 
+    private void awaitNoneServes() {
         await(
                 "none serves",
                 () -> VOTERS.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));

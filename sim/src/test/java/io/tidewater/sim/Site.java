@@ -198,6 +198,7 @@ final class Site implements RecordKeeper.Leader {
                         .withPlaces(places));
         epoch = epochFloor + 1;
         suspended = false;
+        evicted = false;
         overruled = false;
         noteTrouble();
     }
@@ -211,7 +212,7 @@ final class Site implements RecordKeeper.Leader {
     }
 
     @Override
-    public void foundAnotherCluster() {
+    public void foundSuccessor() {
         evicted = true;
     }
 

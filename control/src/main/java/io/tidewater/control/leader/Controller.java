@@ -74,6 +74,12 @@ public final class Controller {
     /** While this is set, the state cannot be trusted and nothing is decided or sent. */
     private @Nullable String waitingFor;
 
+    /** What {@link Ledger#replaced} is to say. */
+    private boolean replaced;
+
+    /** Any change ends the voters' doubt of their log, so until then the only one is the adoption. */
+    private boolean inDoubt;
+
     private @Nullable Adoption adoption;
     private @Nullable Proposal inFlight;
     private ClusterRecord stored = ClusterRecord.NONE;
@@ -111,6 +117,8 @@ public final class Controller {
         admissions = new Admissions(voters);
         leases = new Leases(state, roster, nowMillis);
         requests = new Requests(voters, roster, leases);
+        replaced = state.ledger().replaced();
+        this.inDoubt = inDoubt;
         waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
     }
 
@@ -124,12 +132,21 @@ public final class Controller {
     }
 
     /** While the record may show that this cluster has been replaced, it registers nobody and grants no lease. */
-    public void awaitRecord(boolean waits) {
+    public void awaitRecord(boolean isUnsure) {
+        boolean waits = isUnsure || replaced;
         if (waits && waitingFor == null) {
             waitingFor = RECORD;
         } else if (!waits && RECORD.equals(waitingFor)) {
             admissions.forgetOperatorsWord();
             waitingFor = null;
+            planWanted = true;
+        }
+    }
+
+    /** What the record has shown. It goes into the log, since the next leader may find the store down. */
+    public void noteReplaced(boolean value) {
+        if (value != replaced && !inDoubt) {
+            replaced = value;
             planWanted = true;
         }
     }
@@ -334,12 +351,15 @@ public final class Controller {
             waiters.add(adoption.done());
             adoption = null;
             adopting = true;
+            replaced = false;
+            inDoubt = false;
         } else if (waitingFor == null) {
             awaited |= decide(draft, planner);
         }
         if (adopting || waitingFor == null) {
             leases.record(draft, nowMillis);
         }
+        draft.setLedger(draft.ledger().withReplaced(replaced));
         Change change = draft.toChange();
         if (awaited || isProofDue() || !waiters.isEmpty() || change.version() != state.version()) {
             inFlight = new Proposal(change, change.encode(), adopting, List.copyOf(waiters));

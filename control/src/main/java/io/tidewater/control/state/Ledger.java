@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsettledVersion that of the oldest change to a meaning that a node may not know and still hold a lease, or 0
  * @param places by ID, the voters' places that the store may vouch for. They are added here first, and removed there first
  * @param removed the latest nodes that an operator has removed, so that a repeat is told from a wrong ID
+ * @param replaced whether the last record that a leader could place was another cluster's, or of a later incarnation
  */
 public record Ledger(
         long clusterId,
@@ -31,9 +32,10 @@ public record Ledger(
         long unsettledVersion,
         Map<String, String> places,
         Displaced displaced,
-        List<String> removed) {
+        List<String> removed,
+        boolean replaced) {
     public static final Ledger EMPTY =
-            new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of());
+            new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of(), false);
 
     /** A request that finished within this many versions is still among {@link #finished}. */
     public static final int MAX_FINISHED = 128;
@@ -83,7 +85,8 @@ public record Ledger(
                 unsettledVersion,
                 value,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withDisplaced(Displaced value) {
@@ -97,7 +100,8 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 value,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withRemoved(String nodeId) {
@@ -115,7 +119,23 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                next);
+                next,
+                replaced);
+    }
+
+    public Ledger withReplaced(boolean value) {
+        return new Ledger(
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed,
+                value);
     }
 
     public Ledger withClusterId(long value) {
@@ -129,7 +149,8 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withEpochCeiling(int value) {
@@ -143,7 +164,8 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withLogsDiscarded() {
@@ -157,7 +179,8 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -177,7 +200,8 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withPending(@Nullable Pending value) {
@@ -191,12 +215,23 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 
     public Ledger withUnsettledVersion(long value) {
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places, displaced, removed);
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                value,
+                places,
+                displaced,
+                removed,
+                replaced);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -217,6 +252,7 @@ public record Ledger(
                 unsettledVersion,
                 places,
                 displaced,
-                removed);
+                removed,
+                replaced);
     }
 }

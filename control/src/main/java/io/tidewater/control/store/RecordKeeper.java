@@ -61,8 +61,8 @@ public final class RecordKeeper {
         /** A read that began at this time has shown that no restore had replaced the leader's state. */
         void notReplacedAt(long millis);
 
-        /** The store holds another cluster. The leader stops serving, until it hears {@link #notReplacedAt}. */
-        void foundAnotherCluster();
+        /** The store holds another cluster or a later incarnation. No leader serves this state until one hears {@link #notReplacedAt}. */
+        void foundSuccessor();
 
         /** The store has this record's epoch ceiling, ID and displaced runs. */
         void recordStored(ClusterRecord record);
@@ -206,11 +206,12 @@ public final class RecordKeeper {
             founding = new Founding(
                     around, read, nonce, contested ? needsOperator("a live cluster is using this store") : null);
         } else if (record.isOfAnotherCluster(state)) {
-            leader.foundAnotherCluster();
+            leader.foundSuccessor();
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
                     "%s holds another cluster".formatted(around.store().address()));
         } else if (record.incarnation() > state.incarnation()) {
+            leader.foundSuccessor();
             founding = new Founding(
                     around,
                     read,
