@@ -2,6 +2,7 @@ package io.tidewater.scan.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Weigher;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -26,12 +27,13 @@ public final class Caches {
                 .build();
     }
 
-    public static <K, V> Cache<K, V> ofBytes(long maxBytes, Duration maxIdle, ToIntFunction<V> weightBytes) {
+    /** @param weightBytes of a key and its value together */
+    public static <K, V> Cache<K, V> ofBytes(long maxBytes, Duration maxIdle, Weigher<K, V> weightBytes) {
         return Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(maxIdle)
                 .maximumWeight(maxBytes)
-                .<K, V>weigher((_, value) -> weightBytes.applyAsInt(value))
+                .weigher(weightBytes)
                 .build();
     }
 

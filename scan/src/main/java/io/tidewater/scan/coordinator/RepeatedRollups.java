@@ -40,7 +40,8 @@ public final class RepeatedRollups implements Scans {
     public RepeatedRollups(Scans scans, Cluster cluster, long maxBytes) {
         this.scans = scans;
         this.cluster = cluster;
-        this.answers = Caches.ofBytes(maxBytes, MAX_IDLE, Answer::weightBytes);
+        this.answers =
+                Caches.ofBytes(maxBytes, MAX_IDLE, (shape, answer) -> shape.weightBytes() + answer.weightBytes());
     }
 
     @Override

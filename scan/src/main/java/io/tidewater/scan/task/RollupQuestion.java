@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record RollupQuestion(Shape shape, long lower) {
     private static final int ENTRY_BYTES = 1 << 10;
     private static final int RANGE_BYTES = 24;
+    private static final int VALUE_BYTES = 32;
+    private static final int COLUMN_BYTES = 128;
 
     /** All that decides a rollup's rows, but for the lower limit on the key with index {@code sliding}, if not -1. */
     public record Shape(
@@ -28,7 +30,27 @@ public record RollupQuestion(Shape shape, long lower) {
             List<Column> filtered,
             List<ColumnFilter> filters,
             @Nullable Removal removal,
-            int sliding) {}
+            int sliding) {
+        /** A list of values can be far larger than the answer. */
+        public int weightBytes() {
+            long bytes = COLUMN_BYTES
+                    * (long) (rollup.keys().size() + rollup.measures().size() + filtered.size());
+            for (ColumnFilter filter : filters) {
+                bytes += weightOf(filter.lower()) + weightOf(filter.upper());
+                bytes += filter.anyOf().stream().mapToLong(Shape::weightOf).sum();
+            }
+            if (removal != null) {
+                bytes += removal.floors().all().stream()
+                        .mapToLong(floor -> (long) Long.BYTES * floor.through().length)
+                        .sum();
+            }
+            return Math.clamp(bytes, 0, Integer.MAX_VALUE / 2);
+        }
+
+        private static long weightOf(@Nullable Object value) {
+            return value instanceof String text ? 2 * (VALUE_BYTES + (long) text.length()) : VALUE_BYTES;
+        }
+    }
 
     /**
      * The partial rows of some rows that cannot change.

@@ -43,11 +43,15 @@ final class KeptRollups {
     private final Set<InFile> claimed = new HashSet<>();
 
     KeptRollups(long maxBytes) {
-        ofFiles = Caches.ofBytes(maxBytes / 2, Duration.ofMinutes(5), Answer::weightBytes);
+        ofFiles = Caches.ofBytes(
+                maxBytes / 2,
+                Duration.ofMinutes(5),
+                (key, answer) -> key.shape().weightBytes() + answer.weightBytes());
         ofHotTier = Caches.ofBytes(
                 maxBytes / 2,
                 Duration.ofSeconds(5),
-                pieces -> pieces.stream().mapToInt(Answer::weightBytes).sum());
+                (shape, pieces) -> shape.weightBytes()
+                        + pieces.stream().mapToInt(Answer::weightBytes).sum());
     }
 
     Use useFor(Job job, Rollup rollup, Consumer<ColumnBatch> out) {

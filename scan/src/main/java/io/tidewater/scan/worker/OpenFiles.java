@@ -25,7 +25,9 @@ final class OpenFiles implements AutoCloseable {
     record Shared(FileCache cache, Cache<String, Footer> footers, HeldFiles held) {
         static Shared of(FileCache cache, long footerBytes) {
             return new Shared(
-                    cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes), new HeldFiles());
+                    cache,
+                    Caches.ofBytes(footerBytes, Duration.ofMinutes(5), (_, footer) -> footer.weightBytes()),
+                    new HeldFiles());
         }
     }
 

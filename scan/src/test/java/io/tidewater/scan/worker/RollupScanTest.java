@@ -11,6 +11,7 @@ import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.MemoryShare;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -143,5 +144,25 @@ class RollupScanTest extends ScanFixture {
                 .filter(row -> row.get(1) != null)
                 .forEach(row -> totals.merge(row.get(0), (BigDecimal) row.get(1), BigDecimal::add));
         return totals;
+    }
+
+    @Test
+    void aRollupWhoseListOutweighsTheMemoryForAnswersIsNotKept() {
+        write(60, 300);
+        IDS.forEach(table::seal);
+        write(60, 300);
+        long roomBytes = nodes.getFirst().network.context().bytesFor(MemoryShare.KEPT_ROLLUPS);
+        List<Object> names = List.of(nameOf(1), nameOf(2), "x".repeat((int) roomBytes / 2));
+        List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, names));
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        List<List<Long>> rowsRead = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), filters, fragment));
+            assertThat(result.drain()).isNotEmpty();
+            rowsRead.add(List.of(
+                    result.statistics().hot().rows(), result.statistics().cold().rows()));
+        }
+        assertThat(rowsRead.getFirst()).allMatch(rows -> rows > 0).isEqualTo(rowsRead.getLast());
     }
 }
