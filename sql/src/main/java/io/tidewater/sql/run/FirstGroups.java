@@ -30,6 +30,11 @@ final class FirstGroups implements BatchStream {
     /** A view that ends within this is read only once. */
     private static final long SMALL_BYTES = 2 << 20;
 
+    /** Keys that take more heap than this are not worth keeping, and sending to every node. The whole view is read instead. */
+    private static final long MAX_KEY_BYTES = 4 << 20;
+
+    private static final int OBJECT_BYTES = 48;
+
     private final Views.Read read;
     private final Set<List<@Nullable Object>> groups;
     private final BatchStream rows;
@@ -48,8 +53,9 @@ final class FirstGroups implements BatchStream {
         }
         Set<List<@Nullable Object>> groups = new HashSet<>();
         List<ColumnBatch> first = new ArrayList<>();
+        long keyBytes = 0;
         try (BatchStream all = views.partials(read, deadline)) {
-            for (long bytes = 0; bytes <= SMALL_BYTES || groups.size() < count; ) {
+            for (long bytes = 0; bytes <= SMALL_BYTES || (groups.size() < count && keyBytes <= MAX_KEY_BYTES); ) {
                 ColumnBatch batch = all.next();
                 if (batch == null && bytes <= SMALL_BYTES) {
                     return new ResumedStream(first, all, true);
@@ -64,12 +70,23 @@ final class FirstGroups implements BatchStream {
                 Columns.Loader<RuntimeException> inOrder = (fieldId, into) ->
                         into.add(batch.column(fieldId - Column.FIRST_USER_FIELD_ID), 0, batch.rowCount());
                 int keptCount = wanted.narrow(Columns.of(inOrder, new Values(false)), kept, kept.length);
-                for (int at = 0; at < keptCount && groups.size() < count; at++) {
-                    groups.add(keysOf(read, batch, kept[at]));
+                for (int at = 0; at < keptCount && groups.size() < count && keyBytes <= MAX_KEY_BYTES; at++) {
+                    List<@Nullable Object> keys = keysOf(read, batch, kept[at]);
+                    keyBytes += groups.add(keys) ? heapBytes(keys) : 0;
                 }
             }
         }
-        return new FirstGroups(read, groups, views.partials(narrowed(read, groups), deadline));
+        return keyBytes > MAX_KEY_BYTES
+                ? views.partials(read, deadline)
+                : new FirstGroups(read, groups, views.partials(narrowed(read, groups), deadline));
+    }
+
+    private static long heapBytes(List<@Nullable Object> keys) {
+        long bytes = OBJECT_BYTES;
+        for (Object key : keys) {
+            bytes += OBJECT_BYTES + (key instanceof String text ? 2L * text.length() : 0);
+        }
+        return bytes;
     }
 
     private static Views.Read narrowed(Views.Read read, Set<List<@Nullable Object>> groups) {
