@@ -17,6 +17,7 @@ import io.tidewater.core.wire.Network;
 import io.tidewater.peers.fanout.TreeFanout;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -237,9 +238,16 @@ public final class SocketPeers implements Peers, AutoCloseable {
         if (address == null || (last != null && System.nanoTime() - last.atNanos() < REDIAL_NANOS)) {
             return null;
         }
+        InetSocketAddress target;
+        try {
+            target = Network.parseAddress(address);
+        } catch (IllegalArgumentException e) {
+            // An earlier release may have registered it.
+            logRefusal(line.nodeId(), Problem.of(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage())));
+            return null;
+        }
         Network threads = network.forLane(line.lane());
-        Connection connection =
-                new Connection(threads, Network.parseAddress(address), hello.to(line.nodeId(), line.lane()));
+        Connection connection = new Connection(threads, target, hello.to(line.nodeId(), line.lane()));
         Dialled fresh = new Dialled(connection, System.nanoTime());
         lines.put(line, fresh);
         fresh.connection()

@@ -57,6 +57,15 @@ class StrangersTest {
     }
 
     @Test
+    void aNodeWhoseAddressIsNoneIsMerelyOutOfReach() {
+        a.locate("c", "db_c:7402");
+
+        a.send("c", TELL, "lost");
+
+        assertThat(a.call("c", TELL, "lost", 60_000).exceptionNow()).hasMessage("Cannot reach node c");
+    }
+
+    @Test
     void aNodeAtAnothersAddressTakesNothingInItsPlace() {
         a.locate("c", nodes.get(1).address());
 

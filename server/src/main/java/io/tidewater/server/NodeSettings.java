@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import io.netty.util.NetUtil;
+import io.tidewater.core.wire.Network;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
@@ -61,6 +62,14 @@ final class NodeSettings {
         InetAddress host = listenAddress(0).getAddress();
         if (host == null) {
             throw new IllegalArgumentException("node.host names no known address: " + settings.get(HOST));
+        }
+        try {
+            Network.parseAddress(advertised(1));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "Set node.advertised_host to an IP address, or a name of letters, digits, dots and dashes: "
+                            + e.getMessage(),
+                    e);
         }
     }
 

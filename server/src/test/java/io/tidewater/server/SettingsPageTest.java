@@ -50,6 +50,10 @@ class SettingsPageTest {
                 .hasMessageContaining("a size such as 64MiB");
         assertThatThrownBy(() -> Node.start(with(named, "node.host", "0.0.0.0")))
                 .hasMessageContaining("only with credentials");
+        assertThatThrownBy(() -> Node.start(with(named, "node.advertised_host", "db_d")))
+                .hasMessageContaining("Set node.advertised_host");
+        assertThatThrownBy(() -> Node.start(with(named, "node.advertised_host", "http://127.0.0.1")))
+                .hasMessageContaining("Set node.advertised_host");
     }
 
     private static Map<String, String> with(Map<String, String> settings, String key, String value) {

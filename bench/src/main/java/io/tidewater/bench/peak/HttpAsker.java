@@ -35,7 +35,7 @@ final class HttpAsker implements Asker {
                 ? Tls.forHttpClient(target.caFile())
                         .getSocketFactory()
                         .createSocket(node.getHostString(), node.getPort())
-                : new Socket(node.getAddress(), node.getPort());
+                : new Socket(node.getHostString(), node.getPort());
         if (socket instanceof SSLSocket secure) {
             SSLParameters parameters = secure.getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -21,9 +21,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.HashMap;
@@ -58,6 +60,7 @@ public final class Network implements AutoCloseable {
     private static final int MAX_READS_IN_A_ROW = 2;
 
     private final boolean epoll = Epoll.isAvailable();
+    private final NameLookups names = new NameLookups(InetAddress::getAllByName);
     private final EventLoopGroup loops;
     private final @Nullable SslContext tls;
     private final Map<String, Network> ownThreads = new HashMap<>();
@@ -85,13 +88,16 @@ public final class Network implements AutoCloseable {
         return new Network(name, threads, null, true);
     }
 
-    /** Reads {@code host:port}. */
+    /** Reads {@code host:port}. It never blocks: a name is looked up by each connection to it. */
     public static InetSocketAddress parseAddress(String address) {
         URI uri = URI.create("//" + address);
         if (uri.getHost() == null || uri.getPort() < 0) {
             throw new IllegalArgumentException("'%s' is not host:port".formatted(address));
         }
-        return new InetSocketAddress(uri.getHost(), uri.getPort());
+        String host = uri.getHost();
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
+                ? new InetSocketAddress(host, uri.getPort())
+                : InetSocketAddress.createUnresolved(host, uri.getPort());
     }
 
     /**
@@ -148,6 +154,7 @@ public final class Network implements AutoCloseable {
         return new Bootstrap()
                 .group(loops)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .resolver(names)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(initializer(channel -> {
