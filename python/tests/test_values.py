@@ -190,3 +190,24 @@ def test_a_slice_is_sent_without_the_rest_of_its_source(client, table, form):
     found = client.query(f"SELECT id, left(note, 3) AS note FROM {table} ORDER BY _position", after=ack.token)
     ids = [*range(2, 12), 3, *range(0 if form == "category" else 698, 700)]
     assert found.to_dicts() == [{"id": number, "note": notes[number] and notes[number][:3]} for number in ids]
+
+
+@pytest.mark.parametrize("dtype", ["object", "category"])
+@pytest.mark.parametrize("first", [datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 5, 10)])
+@pytest.mark.parametrize("number", [46392, 46392.5])
+def test_a_number_among_times_is_refused(client, table, dtype, first, number):
+    client.query(f"CREATE TABLE {table} (ts TIMESTAMP)")
+    producer = client.producer(table)
+
+    with pytest.raises(TidewaterError, match="Column ts has the number"):
+        producer.write(pandas.DataFrame({"ts": pandas.Series([first, number], dtype=dtype)}))
+    producer.write(pandas.DataFrame({"ts": pandas.Series([first, math.nan, None, pandas.NA], dtype=dtype)}))
+
+    assert client.query(f"SELECT count(*) AS n, count(ts) AS times FROM {table}").to_dicts() == [{"n": 4, "times": 1}]
+
+
+def test_a_frame_keeps_the_types_of_columns_with_one_name(client):
+    frame = client.query("SELECT 9 AS v, 'north' AS v, true AS v").to_pandas()
+
+    assert list(frame.columns) == ["v", "v", "v"]
+    assert frame.iloc[0].tolist() == [9, "north", True]

@@ -44,7 +44,9 @@ class Result:
         """Whole numbers with a NULL among them get pandas' nullable type, since floats would round them."""
         import pandas
 
-        frame = self.arrow.to_pandas()
+        # Arrow picks a column's type by its name, which another may share.
+        frame = self.arrow.rename_columns([str(index) for index in range(self.arrow.num_columns)]).to_pandas()
+        frame.columns = pandas.Index(self.arrow.column_names)
         for index, column in enumerate(self.arrow.columns):
             if column.null_count and pyarrow.types.is_integer(column.type):
                 nullable = pandas.Int32Dtype() if column.type == pyarrow.int32() else pandas.Int64Dtype()

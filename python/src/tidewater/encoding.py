@@ -95,11 +95,23 @@ def _from_frame(frame: "pandas.DataFrame") -> pyarrow.Table:
     table = pyarrow.Table.from_pandas(frame, preserve_index=False)
     for index, field in enumerate(table.schema):
         kind = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
+        if pyarrow.types.is_temporal(kind):
+            _refuse_numbers(frame.iloc[:, index], field.name)
         values = frame.iloc[:, index] if pyarrow.types.is_date(kind) else []
         if any(map(_has_time, values)):
             times = [_as_time(value) if isinstance(value, datetime.date) else None for value in values]
             table = table.set_column(index, field.name, pyarrow.array(times, from_pandas=True))
     return table
+
+
+def _refuse_numbers(times: "pandas.Series[Any]", name: str) -> None:
+    """Arrow takes a number among dates or times for a count since 1970."""
+    if getattr(times.dtype, "categories", times).dtype != object:
+        return
+    for value in times.dropna():
+        if isinstance(value, int | float):
+            message = f"Column {name} has the number {value} among dates or times"
+            raise TidewaterError("INVALID_ROW", message, outcome="not_written")
 
 
 def _as_time(day: datetime.date) -> datetime.datetime:
