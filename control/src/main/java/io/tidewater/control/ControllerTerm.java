@@ -299,6 +299,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
+    public void requireShared(long version) {
+        around.ownStore().requireShared(version);
+    }
+
+    @Override
     public void editStored(long requestId, @Nullable Problem refusal) {
         around.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
     }

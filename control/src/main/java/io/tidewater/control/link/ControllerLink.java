@@ -194,7 +194,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public boolean doubtsStore() {
-        return doubtsStore.getAsBoolean();
+        return doubtsStore.getAsBoolean() || record.isCopy();
     }
 
     @Override

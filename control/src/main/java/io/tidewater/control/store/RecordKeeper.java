@@ -67,6 +67,9 @@ public final class RecordKeeper {
         /** The store has this record's epoch ceiling, ID and displaced runs. */
         void recordStored(ClusterRecord record);
 
+        /** Fails if the other nodes' store has another version of the record, since this one may then be a copy. */
+        default void requireShared(long version) {}
+
         /** The pending edit is in the store, or, with a refusal, never can be. */
         void editStored(long requestId, @Nullable Problem refusal);
     }
@@ -183,6 +186,7 @@ public final class RecordKeeper {
         }
         Ledger.Pending pending = state.ledger().pending();
         if (pending != null && !pending.equals(reported)) {
+            leader.requireShared(held.version());
             leader.editStored(pending.requestId(), applyToCatalog(pending.edit(), state.incarnation()));
             reported = pending;
         }
