@@ -133,6 +133,15 @@ class OutsideReadersTest {
     }
 
     @Test
+    void aLoanRunsForItsLendersRetentionTimeThoughTheCollectorsIsShorter() {
+        long day = 24 * 60;
+        Loans loans = Loans.NONE.with(1, 0, day).with(2, 300, day);
+
+        assertThat(loans.running(300 + day, 60)).anyMatch(loan -> loan.last() == 2);
+        assertThat(loans.running(2 * day, 60)).isEmpty();
+    }
+
+    @Test
     void backupsWithAShorterRetentionTimeDoNotEndALongLoan() {
         long day = 24 * 60;
         Loans loans = Loans.NONE.with(1, 0, day);

@@ -67,9 +67,13 @@ public record Loans(List<Loan> all) {
         return new Loans(List.copyOf(next.subList(Math.max(0, next.size() - MAX_LOANS), next.size())));
     }
 
+    /** Each runs for its lender's retention time, or for the one given if that is longer. */
     public List<Loan> running(long nowMillis, long retentionMillis) {
         return all.stream()
-                .filter(loan -> loan.isWithin(windowMillis(retentionMillis) + retentionMillis, nowMillis))
+                .filter(loan -> {
+                    long millis = Math.max(loan.retentionMillis(), retentionMillis);
+                    return loan.isWithin(windowMillis(millis) + millis, nowMillis);
+                })
                 .toList();
     }
 
