@@ -1,6 +1,8 @@
 """The scripts for real machines."""
 
+import os
 import subprocess
+import zipfile
 
 import pyarrow.parquet
 import pytest
@@ -21,6 +23,24 @@ def test_run_client_takes_any_client_command_as_far_as_the_cluster(command, tmp_
     done = subprocess.run([ROOT / "deploy/run-client", config, *command.split()], capture_output=True, text=True)
 
     assert done.returncode == NO_CLUSTER_ANSWERS, done.stderr
+
+
+def test_a_release_that_is_copied_over_another_runs_none_of_the_others_jars(tmp_path):
+    release = tmp_path / "tidewater"
+    subprocess.run([ROOT / "deploy/make-release", release], check=True)
+    with zipfile.ZipFile(release / "lib/tidewater-cli-0.0.1.jar", "w") as earlier:
+        earlier.writestr("io/tidewater/cli/Tidewater.class", b"")
+
+    done = subprocess.run(
+        [release / "bin/tidewater", "--version"],
+        env=os.environ | {"TIDEWATER_JAVA_OPTS": "-XshowSettings:properties"},
+        capture_output=True,
+        text=True,
+    )
+
+    assert done.returncode == 0, done.stderr
+    assert "tidewater-core-" in done.stderr
+    assert "tidewater-cli-0.0.1" not in done.stderr
 
 
 def test_copy_files_takes_a_prefix_of_any_characters(tmp_path):
