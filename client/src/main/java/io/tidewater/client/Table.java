@@ -128,6 +128,9 @@ public final class Table {
 
     public Watermarks watermarks() {
         return Blocking.await(session.nodes()
-                .call(ClientProtocol.WATERMARKS, millis -> new Watermarks.Request(name(), millis), Nodes.Retry.ALWAYS));
+                .call(
+                        ClientProtocol.WATERMARKS,
+                        millis -> new Watermarks.Request(name(), id(), millis),
+                        Nodes.Retry.ALWAYS));
     }
 }

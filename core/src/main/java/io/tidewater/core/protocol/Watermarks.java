@@ -20,7 +20,8 @@ public record Watermarks(Map<String, Stage> stages) {
      */
     public record Stage(@Nullable Token token, long[] positions, List<Laggard> behind) {}
 
-    public record Request(String table, int timeoutMillis) {
+    /** @param tableId decides over the name, unless it is 0 */
+    public record Request(String table, long tableId, int timeoutMillis) {
         public Request {
             requireNonNull(table, "table");
         }

@@ -80,12 +80,14 @@ public final class NativeEndpoints {
                         .thenApply(_ -> Empty.VALUE));
         serve(ClientProtocol.WATERMARKS, (request, caller) -> {
             Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-            return services.tables().byName(request.table(), deadline).thenCompose(table -> {
-                Stages.requireAnyRight(caller.access(), table.definition());
-                return services.stages()
-                        .progress(table.definition().id(), deadline)
-                        .thenComposeAsync(progress -> services.stages().forClient(progress, caller.access()));
-            });
+            return services.tables()
+                    .byNameOrId(request.table(), request.tableId(), deadline)
+                    .thenCompose(table -> {
+                        Stages.requireAnyRight(caller.access(), table.definition());
+                        return services.stages()
+                                .progress(table.definition().id(), deadline)
+                                .thenComposeAsync(progress -> services.stages().forClient(progress, caller.access()));
+                    });
         });
         serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
     }
