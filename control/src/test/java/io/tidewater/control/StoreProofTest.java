@@ -4,9 +4,11 @@ import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
@@ -75,9 +77,7 @@ class StoreProofTest extends ClusterFixture {
         rehearseOn(copy);
         nodes.otherStores.put("n4", copy);
         nodes.storeNames.put("n4", "s3://memory/copy");
-        nodes.start("n4");
-        await("n4 has joined the copy", this::hasJoined);
-        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        startSureNode();
 
         comeBack(VOTERS);
 
@@ -90,10 +90,7 @@ class StoreProofTest extends ClusterFixture {
 
     @Test
     void aNodeGoesOnCommittingThoughItsOnlyVoterHasAnotherNameForTheStore() {
-        startWithTable();
-        nodes.start("n4");
-        await("n4 has joined", this::hasJoined);
-        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        startWithSureNode();
         nodes.kill("n3");
         nodes.storeNames.put("n3", "its own proxy");
         nodes.start("n3");
@@ -108,11 +105,8 @@ class StoreProofTest extends ClusterFixture {
     }
 
     @Test
-    void expectedFailureOfANodeThatKeepsADeadEndpointWhichTheVotersHaveLeft() {
-        startWithTable();
-        nodes.start("n4");
-        await("n4 has joined", this::hasJoined);
-        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+    void aNodeThatKeepsADeadEndpointFollowsTheVotersButCommitsOnlyOnceItIsBack() {
+        startWithSureNode();
         nodes.kill(VOTERS);
         nodes.cutFromStore.add("n4");
         VOTERS.forEach(id -> nodes.storeNames.put(id, "the new endpoint"));
@@ -120,17 +114,52 @@ class StoreProofTest extends ClusterFixture {
         nodes.start(VOTERS);
         nodes.create(Tables.table(12, "notes", 3));
 
-        await("it doubts", nodes.cluster("n4")::doubtsStore);
-        await("it has no lease", () -> !nodes.cluster("n4").holdsLease());
-        assertThat(nodes.cluster("n4").state().tables()).doesNotContainKey(12L);
+        await("n4 hears of it", () -> nodes.cluster("n4").state().tables().containsKey(12L));
+        await("it serves", nodes.cluster("n4")::holdsLease);
+        assertThat(nodes.cluster("n4").doubtsStore()).isTrue();
+        nodes.cutFromStore.remove("n4");
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+    }
+
+    @Test
+    void aNodeWhoseStoreIsDownFollowsNoVotersInCopiedFolders() throws IOException {
+        startWithSureNode();
+        nodes.kill(VOTERS);
+        nodes.cutFromStore.add("n4");
+        for (String id : VOTERS) {
+            nodes.saveDisk(id);
+            nodes.putBackDisk(id);
+        }
+
+        moveVotersTo(new MemoryObjectStore());
+
+        assertDoesNotFollow();
+    }
+
+    /** The folders are the very ones that the rehearsal ran in, as after a file system's snapshot is rolled back. */
+    @Test
+    void aNodeWhoseCopyIsDownFollowsNoVotersThatWereRolledBack() throws IOException {
+        MemoryObjectStore copy = new MemoryObjectStore();
+        rehearseOn(copy);
+        nodes.otherStores.put("n4", copy);
+        nodes.storeNames.put("n4", "s3://memory/copy");
+        startSureNode();
+        nodes.kill(VOTERS);
+        copy.setDown(true);
+        for (String id : VOTERS) {
+            Files.copy(root.resolve(id + "-old/membership"), root.resolve(id + "/membership"), REPLACE_EXISTING);
+            nodes.otherStores.remove(id);
+            nodes.storeNames.remove(id);
+        }
+
+        nodes.start(VOTERS);
+
+        assertDoesNotFollow();
     }
 
     @Test
     void aNodeThatRunsOnFollowsVotersThatComeBackWithAnotherNameForItsStore() {
-        startWithTable();
-        nodes.start("n4");
-        await("n4 has joined", this::hasJoined);
-        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        startWithSureNode();
         nodes.kill(VOTERS);
         VOTERS.forEach(id -> nodes.storeNames.put(id, "the proxy of " + id));
 
@@ -142,8 +171,36 @@ class StoreProofTest extends ClusterFixture {
         assertThat(nodes.part("n4").whenReplaced()).isNotDone();
     }
 
+    private void startWithSureNode() {
+        startWithTable();
+        awaitVotersJoined();
+        startSureNode();
+    }
+
+    private void awaitVotersJoined() {
+        await(
+                "the voters have joined",
+                () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+    }
+
+    private void startSureNode() {
+        nodes.start("n4");
+        await("n4 has joined", this::hasJoined);
+        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+    }
+
+    private void assertDoesNotFollow() {
+        nodes.create(Tables.table(12, "notes", 3));
+        Cluster node = nodes.cluster("n4");
+        await("it doubts", node::doubtsStore);
+        Deadline end = Deadline.afterMillis(5_000);
+        await("it has asked the voters several times", end::hasPassed);
+        assertThat(node.state().tables()).doesNotContainKey(12L);
+    }
+
     private void rehearseOn(MemoryObjectStore copy) throws IOException {
         startWithTable();
+        awaitVotersJoined();
         await("the store vouches for them", () -> nodes.isVouchedFor("first"));
         nodes.killAll();
         for (String id : VOTERS) {

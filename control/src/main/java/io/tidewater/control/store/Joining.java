@@ -50,6 +50,7 @@ public final class Joining implements AutoCloseable {
     private final StoreProof proof;
     private final MembershipFile file;
     private final long folderId;
+    private final @Nullable String folderKey;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
@@ -84,6 +85,7 @@ public final class Joining implements AutoCloseable {
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
         this.folderId = isNew() ? context.runId() : kept.folderId();
+        this.folderKey = file.folderKey();
         this.voters = voters;
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
@@ -92,6 +94,7 @@ public final class Joining implements AutoCloseable {
                 peers,
                 voters,
                 hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of(),
+                !hasProof() && folderKey != null && folderKey.equals(kept.folderKey()) ? kept.storeAddress() : null,
                 () -> proved.isDone() && !proved.isCancelled());
     }
 
@@ -161,7 +164,7 @@ public final class Joining implements AutoCloseable {
             doubts.release();
         }
         MembershipFile.Content content =
-                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address);
+                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address, folderKey);
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;
@@ -220,6 +223,9 @@ public final class Joining implements AutoCloseable {
         try {
             if (!proof.stillHolds()) {
                 contradicted = true;
+                if (store.isKnownDown()) {
+                    proof.followMovedVoters();
+                }
                 proof.require();
             }
             contradicted = false;
