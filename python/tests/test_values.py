@@ -196,7 +196,7 @@ def test_a_slice_is_sent_without_the_rest_of_its_source(client, table, form):
 @pytest.mark.parametrize("first", [datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 5, 10)])
 @pytest.mark.parametrize("number", [46392, 46392.5])
 def test_a_number_among_times_is_refused(client, table, dtype, first, number):
-    client.query(f"CREATE TABLE {table} (ts TIMESTAMP)")
+    client.query(f"CREATE TABLE {table} (ts {'TIMESTAMP' if isinstance(first, datetime.datetime) else 'DATE'})")
     producer = client.producer(table)
 
     with pytest.raises(TidewaterError, match="Column ts has the number"):
