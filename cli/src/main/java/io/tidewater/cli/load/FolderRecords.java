@@ -27,6 +27,7 @@ final class FolderRecords implements Records {
     private final Records file;
     private final List<String> folderNames = new ArrayList<>();
     private final List<@Nullable String> folderValues = new ArrayList<>();
+    private final List<Form> folderForms = new ArrayList<>();
     /** Read early, since only a row tells the names of a JSON file. */
     private @Nullable Row first;
 
@@ -47,6 +48,7 @@ final class FolderRecords implements Records {
                 }
                 folderNames.add(name);
                 folderValues.add(value.equals(NULL) ? null : unescape(value));
+                folderForms.add(value.matches("-?\\d+\\.\\d+") ? Form.FOLDER_NUMBER : Form.FIELD);
             }
         }
     }
@@ -76,7 +78,11 @@ final class FolderRecords implements Records {
         List<@Nullable String> values = new ArrayList<>(folderValues);
         values.addAll(row.values());
         int added = folderColumnCount();
-        return new Row(values, index -> index < added ? Form.FIELD : row.form(index - added), row.unit(), row.number());
+        return new Row(
+                values,
+                index -> index < added ? folderForms.get(index) : row.form(index - added),
+                row.unit(),
+                row.number());
     }
 
     @Override

@@ -20,6 +20,8 @@ interface Records extends AutoCloseable {
     enum Form {
         /** A CSV field, which could be anything. */
         FIELD,
+        /** A folder's number with a decimal point, which it has whatever the file below has. */
+        FOLDER_NUMBER,
         /** A quoted JSON string, which is no number to a new table. */
         STRING,
         /** A number or other typed value, in its standard spelling. */

@@ -119,6 +119,8 @@ final class Trial {
         boolean intoBytes = type.equals(ColumnType.BLOB);
         return switch (form) {
             case FIELD, STRING -> Spellings.standard(field, type, convention);
+            case FOLDER_NUMBER ->
+                Spellings.standard(field, type, convention == Convention.COMMA ? Convention.POINT : convention);
             case LITERAL, WHOLE, DECIMAL, REAL, DOUBLE -> intoBytes ? null : field;
             case TEXT ->
                 intoBytes
@@ -340,7 +342,7 @@ final class Trial {
             case DOUBLE ->
                 form.isLiteral()
                         ? !WHOLE.matcher(standard).matches() || standard.length() < 16
-                        : form == Records.Form.FIELD
+                        : (form == Records.Form.FIELD || form == Records.Form.FOLDER_NUMBER)
                                 && !CODE.matcher(standard).matches()
                                 && !field.matches("\\+[\\d ]{7,}");
             case DATE -> !WHOLE.matcher(field).matches() && field.indexOf(':') < 0;

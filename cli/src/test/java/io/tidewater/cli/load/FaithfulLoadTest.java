@@ -181,6 +181,15 @@ class FaithfulLoadTest {
     }
 
     @Test
+    void aFoldersPointIsADecimalPointWhateverTheFileHas() throws IOException {
+        Path folder = Files.createDirectory(directory.resolve("kv=6.125"));
+        Path file = Files.writeString(folder.resolve("part.csv"), "wh;meter\n1,5;a\n");
+
+        assertThat(load(file, "kv DOUBLE, wh DOUBLE, meter TEXT", null)).isEqualTo("6.125,1.5,a");
+        assertThat(load(file, null, null)).isEqualTo("6.125,1.5,a");
+    }
+
+    @Test
     void aFolderThatCountsADurationIsRefused() throws IOException {
         Path folder = Files.createDirectory(directory.resolve("took=3600"));
         Path file = Files.move(sample("part-by-duration"), folder.resolve("part.parquet"));
