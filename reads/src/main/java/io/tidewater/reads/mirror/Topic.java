@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A subject with its layout and its bytes, by which it travels and is compared. A node has one for each subject in use. */
 public final class Topic {
-    private static final Cache<ByteBuffer, Topic> KNOWN = Caches.ofCount(4_096);
+    private static final int USUAL_BYTES = 1 << 10;
+    private static final Cache<ByteBuffer, Topic> KNOWN =
+            Caches.ofCount(4_096, topic -> 1 + topic.bytes.length / USUAL_BYTES);
 
     final Subject subject;
     final RowLayout layout;

@@ -143,6 +143,11 @@ public final class Shape {
         return table;
     }
 
+    /** See {@link Plan#weight}. */
+    int weight() {
+        return plan.weight();
+    }
+
     /** Null if a value is in any doubt. It throws if the values do not fit the statement. */
     public @Nullable Bound bind(List<@Nullable Object> params) {
         Instant now = Instant.now();

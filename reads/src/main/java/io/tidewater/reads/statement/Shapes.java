@@ -32,12 +32,16 @@ public final class Shapes {
 
     private static final CompletableFuture<Optional<Shape>> NONE = CompletableFuture.completedFuture(Optional.empty());
 
-    private record Known(CompletableFuture<Optional<Shape>> shape, Deadline retry) {}
+    private record Known(CompletableFuture<Optional<Shape>> shape, Deadline retry) {
+        int weight() {
+            return shape.getNow(Optional.empty()).map(Shape::weight).orElse(1);
+        }
+    }
 
     private final Cluster cluster;
     private final Planner planner;
     private final Threads threads;
-    private final Cache<String, Known> known = Caches.ofCount(MAX_SHAPES);
+    private final Cache<String, Known> known = Caches.ofCount(MAX_SHAPES, Known::weight);
     private final Semaphore places = new Semaphore(8);
 
     public Shapes(Cluster cluster, Planner planner, Threads threads) {
@@ -76,13 +80,21 @@ public final class Shapes {
             return NONE;
         }
         CompletableFuture<Optional<Shape>> shape = new CompletableFuture<>();
-        known.put(statement.sql(), new Known(shape, Deadline.afterMillis(RETRY_MILLIS)));
+        Known planning = new Known(shape, Deadline.afterMillis(RETRY_MILLIS));
+        known.put(statement.sql(), planning);
         Deadline deadline = Deadline.afterMillis(PLAN_MILLIS);
         threads.supply(() -> planner.plan(statement.sql(), statement.params(), deadline)
                         .flatMap(Shape::of))
                 .whenComplete((planned, failure) -> {
                     places.release();
-                    shape.complete(failure == null ? planned : Optional.empty());
+                    Optional<Shape> result = failure == null ? planned : Optional.empty();
+                    // The cache weighs an entry only when it is put there.
+                    known.asMap()
+                            .replace(
+                                    statement.sql(),
+                                    planning,
+                                    new Known(CompletableFuture.completedFuture(result), planning.retry()));
+                    shape.complete(result);
                 });
         return shape;
     }
