@@ -17,3 +17,7 @@ That trades a `null`, which the manual allows, for a wrong answer. The end of th
 
 **Not built.** A figure in the manifest is too low if its leader died before saving. That leaves replicating each stage's figure before it is given out, or keeping the ends of batches in data files.
 Or the failing leader could enter its figure in the manifest as a cap, which every leader must lift there before it gives a higher one. That changes the manifest, and still leaves `null` if the leader dies first.
+
+The cap was looked at again, and not built. A leader can only lift a cap that it knows of, so every new leader of every stage would have to read the manifest from the store before its first figure. In an outage all those
+watermarks would then be `null`, which breaks a promise to mend a limit. Nor can a cap simply be final, since a row may pass later, as once it has expired.
+A cap that holds for one epoch avoids both, but a leader would have to prove that no other served in between, which the log does not tell a stage.
