@@ -22,7 +22,6 @@ import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.IndexDefinition;
@@ -235,30 +234,6 @@ class DerivedLifecycleTest {
         assertThat(Readings.search(cluster, "n3", "leak", table.cut()))
                 .isEqualTo(Readings.testEveryRow(cluster, "leak", table.cut()));
         assertThat(table.queriedRows).hasValue(0);
-    }
-
-    @Test
-    void theRowsThatAReadHoldsBackCountInItsNodesMemory() {
-        start(List.of(), List.of(INDEX));
-        BatchBuilder rows = new BatchBuilder(Readings.COLUMNS);
-        for (int row = 0; row < 5_000; row++) {
-            rows.addRow(Readings.NOW, 0, row, "oil " + "x".repeat(1_000));
-        }
-        table.write(0, rows.build());
-        cluster.awaitCaughtUp(INDEX.id());
-        MemoryPool memory = cluster.node("n3").loopback().context().memory();
-
-        try (BatchStream hits = Readings.hits(cluster, "n3", "oil", table.cut())) {
-            long mostBytes = 0;
-            while (hits.next() != null) {
-                mostBytes = Math.max(mostBytes, memory.lentBytes());
-            }
-            assertThat(mostBytes).isGreaterThan(1 << 20);
-        }
-        try (BatchStream hits = Readings.hits(cluster, "n3", "oil", table.cut())) {
-            assertThat(hits.next()).isNotNull();
-        }
-        assertThat(memory.lentBytes()).isZero();
     }
 
     /** The second node has many pages more to send than the first, so it is cut off after one piece and inside the next. */

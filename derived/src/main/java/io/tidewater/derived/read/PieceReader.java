@@ -15,7 +15,6 @@ import io.tidewater.derived.piece.Sieve;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,12 +48,10 @@ public final class PieceReader {
     private final Neighbours parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final LongAdder replans;
-    private final SpareMemory spare;
 
     public PieceReader(Neighbours parts, Function<StageId, @Nullable Derivation> stages) {
         this.parts = parts;
         this.stages = stages;
-        this.spare = parts.node().memory().newSpare();
         this.replans = parts.node()
                 .metrics()
                 .counter("piece_read_replans_total", "Reads of views and search indexes that were planned again");
@@ -105,7 +102,7 @@ public final class PieceReader {
         List<Loan> loans = stage.heardLoans();
         Shares.Tails tails = shares.divide(tail, loans);
         List<Shares.Asked> all = shares.ask(tails, saved, version);
-        PieceRows rows = new PieceRows(request.columns, shares, tails.unassigned(), request.rest, spare);
+        PieceRows rows = new PieceRows(request.columns, shares, tails.unassigned(), request.rest);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
         boolean holds = false;
         try {

@@ -6,7 +6,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,6 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 final class PieceRows implements BatchStream {
     private static final Logger LOG = LoggerFactory.getLogger(PieceRows.class);
+
+    /** Of the rows of unfinished unsaved pieces. Beyond it they are passed on, and their node must not fail. */
+    private static final long MAX_HELD_BYTES = 64 << 20;
 
     /** A share on its way. */
     private static final class Flow {
@@ -54,20 +56,10 @@ final class PieceRows implements BatchStream {
     private final CompletableFuture<ReadProtocol.Page> cancelled = new CompletableFuture<>();
     private @Nullable PositionRanges uncovered;
     private volatile @Nullable BatchStream computed;
-    private final HeldHeap heap;
     private long heldBytes;
 
-    /**
-     * @param unassigned the ranges of the cut that no share will stand for
-     * @param spare for the rows of unfinished unsaved pieces. Without room they are passed on, and their node must not fail
-     */
-    PieceRows(
-            List<ResultColumn> columns,
-            Shares shares,
-            PositionRanges unassigned,
-            PieceReader.Rest computeRest,
-            SpareMemory spare) {
-        this.heap = new HeldHeap(spare);
+    /** @param unassigned the ranges of the cut that no share will stand for */
+    PieceRows(List<ResultColumn> columns, Shares shares, PositionRanges unassigned, PieceReader.Rest computeRest) {
         this.columns = columns;
         this.shares = shares;
         this.uncovered = unassigned;
@@ -99,7 +91,6 @@ final class PieceRows implements BatchStream {
     @Override
     public @Nullable ColumnBatch next() {
         while (ready.isEmpty() && !flows.isEmpty()) {
-            heap.shrinkTo(heldBytes);
             Flow flow = flows.remove();
             ReadProtocol.Page page;
             try {
@@ -115,10 +106,9 @@ final class PieceRows implements BatchStream {
 
     private void take(Flow flow, ReadProtocol.Page page) {
         flow.heldBack.addAll(page.rows());
-        long pageBytes = page.rows().stream().mapToLong(ColumnBatch::sizeBytes).sum();
-        heldBytes += pageBytes;
+        page.rows().forEach(batch -> heldBytes += batch.sizeBytes());
         ReadProtocol.Progress progress = page.progress();
-        if (progress != null || flow.rest == null || !heap.tryGrow(pageBytes)) {
+        if (progress != null || heldBytes > MAX_HELD_BYTES) {
             ready.addAll(flow.heldBack);
             dropHeldBack(flow);
             flow.rest = progress == null ? null : flow.share.after(progress);
@@ -150,7 +140,6 @@ final class PieceRows implements BatchStream {
     }
 
     private @Nullable ColumnBatch nextComputed() {
-        heap.close();
         PositionRanges ranges = uncovered;
         if (ranges != null) {
             uncovered = null;
@@ -176,7 +165,6 @@ final class PieceRows implements BatchStream {
     @Override
     public void close() {
         cancelled.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "The read was cancelled"));
-        heap.close();
         openCursors.keySet().forEach(this::endCursor);
         BatchStream rows = computed;
         if (rows != null) {
