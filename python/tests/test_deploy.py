@@ -1,6 +1,7 @@
 """The scripts for real machines."""
 
 import os
+import shutil
 import subprocess
 import zipfile
 
@@ -41,6 +42,18 @@ def test_a_release_that_is_copied_over_another_runs_none_of_the_others_jars(tmp_
     assert done.returncode == 0, done.stderr
     assert "tidewater-core-" in done.stderr
     assert "tidewater-cli-0.0.1" not in done.stderr
+
+
+def test_down_builds_a_checkout_whose_last_build_listed_no_jars(tmp_path):
+    shutil.copytree(ROOT / "bin", tmp_path / "bin")
+    (tmp_path / "cli/target/lib").mkdir(parents=True)
+    (tmp_path / "pom.xml").touch()
+    (tmp_path / "mvnw").write_text("#!/bin/sh\ntouch asked-to-build\nexit 1\n")
+    (tmp_path / "mvnw").chmod(0o755)
+
+    subprocess.run([tmp_path / "bin/tidewater", "down"], cwd=tmp_path, capture_output=True)
+
+    assert (tmp_path / "asked-to-build").exists()
 
 
 def test_copy_files_takes_a_prefix_of_any_characters(tmp_path):
