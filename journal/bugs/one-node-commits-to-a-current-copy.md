@@ -11,9 +11,9 @@ The question comes before the PUT, since a pointer in the copy would be followed
 The controller's leader asks in the same way about the record before a definition or key takes effect. A node that is refused [hands over](a-node-on-an-old-copy-never-hands-over.md).
 
 **Cost.** A commit takes four round trips to the store, not three, and one more GET on the committer and on each other voter. A definition takes one more, and `CREATE TABLE` three.
-While the others' answers are needed for a majority, a voter that falls silent delays a commit by 2 s, once in 10 s. If two nodes are left and one reaches an up-to-date copy, neither commits, since nothing says which is right.
+While the others' answers are needed for a majority, a silent voter delays a table's first commit by 2 s, and the next only after a pause of over 10 s. At first it delayed each one, which a run with all voters paused showed. If two nodes are left and one reaches an up-to-date copy, neither commits, since nothing says which is right.
 
 **What is left.** If no other node can look, as when all are down or their store is, the writer goes on alone. It cannot tell that from having the right store among nodes that have died or lost their way to it,
 where rows must become durable. If most voters reach the copy, it counts as the cluster's store.
 
-**Test.** `CurrentCopyTest`, whose expected failure shows what is left, and `CopiedStoreTest`.
+**Test.** `CurrentCopyTest`, whose expected failure shows what is left, `StorePollTest` and `CopiedStoreTest`.

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -37,6 +38,22 @@ public final class StorePoll {
 
     public record Reply(Sight sight) {}
 
+    /** The nodes that a series of polls has lately found silent. They are still asked, but not waited for. */
+    public static final class Silences {
+        private static final long KEPT_MILLIS = 10_000;
+
+        private final Map<String, Deadline> until = new ConcurrentHashMap<>();
+
+        void note(String nodeId, boolean isSilent) {
+            until.compute(nodeId, (_, _) -> isSilent ? Deadline.afterMillis(KEPT_MILLIS) : null);
+        }
+
+        boolean has(String nodeId) {
+            until.values().removeIf(Deadline::hasPassed);
+            return until.containsKey(nodeId);
+        }
+    }
+
     /** With fewer voters running, other members make up this number. */
     private static final int MIN_ASKED = 3;
 
@@ -45,9 +62,11 @@ public final class StorePoll {
     private static final long PROBE_MILLIS = 100;
 
     private final NodeContext node;
+    private final Silences silences;
     private final Map<String, CompletableFuture<Reply>> calls = new HashMap<>();
 
-    private StorePoll(NodeContext node) {
+    private StorePoll(NodeContext node, Silences silences) {
+        this.silences = silences;
         this.node = node;
     }
 
@@ -70,23 +89,26 @@ public final class StorePoll {
     /** Runs a look that blocks, unless the store is down. One that fails counts as {@link Sight#UNKNOWN}. */
     public static CompletableFuture<Reply> reply(ObjectStore store, Supplier<Sight> look) {
         return CompletableFuture.supplyAsync(
-                () -> new Reply(store.isKnownDown() ? Sight.UNKNOWN : look.get()), Thread::startVirtualThread);
+                        () -> new Reply(store.isKnownDown() ? Sight.UNKNOWN : look.get()), Thread::startVirtualThread)
+                .exceptionally(_ -> new Reply(Sight.UNKNOWN));
     }
 
     public static Deadline lookDeadline() {
         return Deadline.afterMillis(LOOK_MILLIS);
     }
 
-    public static StorePoll ofUpload(NodeContext node, Cluster cluster, String key, @Nullable String earlierKey) {
-        return start(node, cluster, UPLOAD, new Upload(key, earlierKey));
+    public static StorePoll ofUpload(
+            NodeContext node, Cluster cluster, Silences silences, String key, @Nullable String earlierKey) {
+        return start(node, cluster, silences, UPLOAD, new Upload(key, earlierKey));
     }
 
     /** It does not block. */
-    public static <Q> StorePoll start(NodeContext node, Cluster cluster, Method<Q, Reply> method, Q question) {
+    public static <Q> StorePoll start(
+            NodeContext node, Cluster cluster, Silences silences, Method<Q, Reply> method, Q question) {
         List<Member> running = cluster.state().members().values().stream()
                 .filter(member -> member.state().isRunning())
                 .toList();
-        StorePoll poll = new StorePoll(node);
+        StorePoll poll = new StorePoll(node, silences);
         running.stream()
                 .sorted(Comparator.comparing((Member member) -> !isVoter(member))
                         .thenComparing(Member::id))
@@ -94,7 +116,11 @@ public final class StorePoll {
                         MIN_ASKED, running.stream().filter(StorePoll::isVoter).count()))
                 .map(Member::id)
                 .filter(id -> !id.equals(node.nodeId()))
-                .forEach(id -> poll.calls.put(id, node.peers().call(id, method, question, LOOK_MILLIS)));
+                .forEach(id -> poll.calls.put(
+                        id,
+                        node.peers()
+                                .call(id, method, question, LOOK_MILLIS)
+                                .whenComplete((_, failure) -> silences.note(id, failure != null))));
         return poll;
     }
 
@@ -118,8 +144,7 @@ public final class StorePoll {
             boolean probes = hasWaited;
             // Taken before the count, so that an answer in between is not missed.
             CompletableFuture<?>[] awaited = calls.entrySet().stream()
-                    .filter(call -> !call.getValue().isDone()
-                            && !(probes && node.peers().silentMillis(call.getKey()) > SILENT_MILLIS))
+                    .filter(call -> !call.getValue().isDone() && !isSilent(call.getKey(), probes))
                     .map(Map.Entry::getValue)
                     .toArray(CompletableFuture[]::new);
             int margin = 1 + saying(Sight.SEEN).size() - saying(Sight.UNSEEN).size();
@@ -134,6 +159,13 @@ public final class StorePoll {
                 }
             }
         }
+    }
+
+    private boolean isSilent(String nodeId, boolean probes) {
+        if (probes && !silences.has(nodeId) && node.peers().silentMillis(nodeId) > SILENT_MILLIS) {
+            silences.note(nodeId, true);
+        }
+        return silences.has(nodeId);
     }
 
     /** Whether any other node has seen it so far. */
