@@ -8,6 +8,7 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.store.LastRaise;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -84,6 +85,7 @@ final class ControllerService implements AutoCloseable {
                 state -> !ControllerTerm.isAway(state, context.nodeId(), place),
                 voucher);
         acquaintances = new Acquaintances(context.peers(), voters);
+        LastRaise lastRaise = new LastRaise(Deadline::nowMillis);
         surroundings = new ControllerTerm.Surroundings(
                 context,
                 voter,
@@ -92,6 +94,8 @@ final class ControllerService implements AutoCloseable {
                 ownStore,
                 tables,
                 times,
+                lastRaise,
+                new RaiseCalls(context.peers(), voters, lastRaise),
                 place,
                 holdsLease,
                 thread,

@@ -10,6 +10,7 @@ import io.tidewater.control.raft.LeaderWatch;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.LastRaise;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Problem;
@@ -60,6 +61,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             OwnStore ownStore,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
+            LastRaise lastRaise,
+            RaiseCalls raiseCalls,
             String place,
             BooleanSupplier holdsLease,
             Executor thread,
@@ -363,6 +366,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 this,
                 around.context().settings().get(ControlSettings.VOTERS),
                 around.times(),
+                around.lastRaise(),
+                around.raiseCalls(),
                 Deadline::nowMillis,
                 InstantSource.system(),
                 new SecureRandom()));

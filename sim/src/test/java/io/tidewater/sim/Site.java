@@ -3,6 +3,7 @@ package io.tidewater.sim;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.LastRaise;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
@@ -56,6 +57,7 @@ final class Site implements RecordKeeper.Leader {
     private final DurableTables tables;
 
     private ControlState state = ControlState.EMPTY;
+    private final LastRaise lastRaise;
     private RecordKeeper keeper;
     private long stepAtMillis;
     private boolean suspended;
@@ -82,6 +84,7 @@ final class Site implements RecordKeeper.Leader {
         NodeContext node =
                 new NodeContext("n4", 1, Path.of(""), 1, 1L << 30, new Settings(Map.of()), new Metrics(), null);
         tables = new StoredTables(new FakeCluster(), node, catalog, Tables.settings(), () -> {});
+        lastRaise = new LastRaise(scheduler::now);
         keeper = newKeeper();
         scheduler.every(20, 100, this::stepKeeper);
         scheduler.every(500, 1_500, this::renewLease);
@@ -237,6 +240,8 @@ final class Site implements RecordKeeper.Leader {
                 this,
                 voters,
                 RestoreSimulation.TIMES,
+                lastRaise,
+                lastRaise::giveUp,
                 scheduler::now,
                 () -> wallClock(scheduler),
                 scheduler.random()));

@@ -2,6 +2,7 @@ package io.tidewater.control.store;
 
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * very {@link Place}s of the recorded ones. A machine can be cloned with its memory, so it also asks: it puts a claim into
  * the record, which a live cluster's keeper erases at its next check. The incarnation is raised under the claim's ETag, so it is raised only
  * if nobody has written since. Then the leases that the old cluster's nodes may still hold are waited out.
+ * If an earlier leader has got that far and gives its incarnation up, there is nobody to ask, and only the rest of its wait is left.
  */
 final class Founding {
     static final long POLL_MILLIS = 50;
@@ -36,6 +38,10 @@ final class Founding {
     private final ClusterRecord found;
     private final long nonce;
     private final @Nullable String objection;
+    private final LastRaise lastRaise;
+
+    /** When the last lease ends, if the record's incarnation has been given up before it started. */
+    private final OptionalLong leasesEndMillis;
 
     private RecordStore.Stored held;
     private boolean claimed;
@@ -58,6 +64,10 @@ final class Founding {
         this.held = read;
         this.nonce = nonce;
         this.objection = objection == null ? objectionToRecord() : objection;
+        this.lastRaise = around.lastRaise();
+        OptionalLong rest =
+                found.claim() == 0 ? OptionalLong.empty() : around.others().askToGiveUp(LastRaise.Id.of(found));
+        this.leasesEndMillis = rest.isEmpty() ? rest : OptionalLong.of(clockMillis.getAsLong() + rest.getAsLong());
         this.dueMillis = clockMillis.getAsLong() + times.checkMillis();
     }
 
@@ -81,12 +91,14 @@ final class Founding {
             if (clockMillis.getAsLong() < dueMillis) {
                 return Status.WAITING;
             }
-            return records.read().equals(held) ? Status.READY : Status.OVERTAKEN;
+            return records.read().equals(held) && lastRaise.start(LastRaise.Id.of(held.record()))
+                    ? Status.READY
+                    : Status.OVERTAKEN;
         }
         boolean restoring = found.incarnation() != 0;
         Map<String, String> places = leader.places();
         String doubt = objection != null || claimed ? objection : lackOfProof(places);
-        if (restoring && doubt == null && !claimed) {
+        if (restoring && doubt == null && !claimed && leasesEndMillis.isEmpty()) {
             claimed = write(found.withClaim(nonce), times.claimMillis());
             return claimed ? Status.WAITING : Status.OVERTAKEN;
         }
@@ -108,6 +120,8 @@ final class Founding {
                         .withClaim(nonce),
                 restoring ? times.outlastMillis() : 0);
         if (raised) {
+            dueMillis = leasesEndMillis.orElse(dueMillis);
+            lastRaise.note(LastRaise.Id.of(held.record()), dueMillis);
             return Status.WAITING;
         }
         boolean erased = claimed && held.record().claim() == 0 && held.record().incarnation() == found.incarnation();

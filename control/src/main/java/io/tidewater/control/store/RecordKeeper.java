@@ -103,6 +103,8 @@ public final class RecordKeeper {
             Leader leader,
             Map<String, String> voters,
             Times times,
+            LastRaise lastRaise,
+            LastRaise.Voters others,
             LongSupplier clockMillis,
             InstantSource wallClock,
             RandomGenerator random) {}

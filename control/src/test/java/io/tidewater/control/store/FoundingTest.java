@@ -7,44 +7,94 @@ import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Restores by voters that run where the record has them, on a clock that the test moves. */
 class FoundingTest {
     private static final Map<String, String> VOTERS = Map.of("n1", "127.0.0.1:1");
     private static final Map<String, String> PLACES = Map.of("n1", "boot/namespace/127.0.0.1:1");
+    private static final RecordKeeper.Times TIMES = new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS);
+    private static final long WHOLE_MILLIS = TIMES.claimMillis() + TIMES.outlastMillis();
 
     private final MemoryObjectStore store = new MemoryObjectStore();
     private final RecordStore records = new RecordStore(store);
     private final Random random = new Random(1);
     private long nowMillis;
 
-    /** A known issue: a leader should go on from where the last one got to. */
-    @Test
-    void expectedFailureOfARestoreWhoseLeadersEachLastFifteenSeconds() {
+    private final List<LastRaise> answering = new ArrayList<>();
+
+    @BeforeEach
+    void loseTheCluster() {
         records.replace(
                 records.read(), ClusterRecord.NONE.leap(1).ownedBy(7, VOTERS).keptAt(PLACES));
-
-        for (int term = 0; term < 5; term++) {
-            assertThat(leadFor(15_000)).isEqualTo(Founding.Status.WAITING);
-        }
-
-        assertThat(leadFor(20_000)).isEqualTo(Founding.Status.READY);
     }
 
-    private Founding.Status leadFor(long millis) {
+    @Test
+    void leadersThatEachLastSixSecondsWaitAsLongAsOneWould() {
+        for (int term = 0; term < 3; term++) {
+            assertThat(run(elect(), 6_000)).isEqualTo(Founding.Status.WAITING);
+        }
+
+        assertThat(run(elect(), 6_000)).isEqualTo(Founding.Status.READY);
+        assertThat(nowMillis).isGreaterThanOrEqualTo(WHOLE_MILLIS);
+    }
+
+    @Test
+    void anIncarnationThatMayHaveStartedIsWaitedOutInFull() {
+        assertThat(run(elect(), 20_000)).isEqualTo(Founding.Status.READY);
+
+        assertWaitsInFull();
+    }
+
+    @Test
+    void anIncarnationWhoseWriterIsSilentIsWaitedOutInFull() {
+        run(elect(), 15_000);
+        answering.clear();
+
+        assertWaitsInFull();
+    }
+
+    @Test
+    void aLeaderThatHasGivenItsIncarnationUpDoesNotStartIt() {
+        Founding deposed = elect();
+        run(deposed, 15_000);
+
+        elect();
+
+        assertThat(run(deposed, 20_000)).isEqualTo(Founding.Status.OVERTAKEN);
+    }
+
+    private void assertWaitsInFull() {
+        Founding next = elect();
+        assertThat(run(next, WHOLE_MILLIS)).isEqualTo(Founding.Status.WAITING);
+        assertThat(run(next, 1_000)).isEqualTo(Founding.Status.READY);
+    }
+
+    private Founding elect() {
+        LastRaise own = new LastRaise(() -> nowMillis);
+        answering.add(own);
         RecordKeeper.Surroundings around = new RecordKeeper.Surroundings(
                 store,
                 () -> null,
                 leaderOfEmptyNodes(),
                 VOTERS,
-                new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS),
+                TIMES,
+                own,
+                raise -> answering.stream()
+                        .flatMapToLong(voter -> voter.giveUp(raise).stream())
+                        .findFirst(),
                 () -> nowMillis,
                 InstantSource.system(),
                 random);
-        Founding attempt = new Founding(around, records.read(), random.nextLong(1, Long.MAX_VALUE), null);
+        return new Founding(around, records.read(), random.nextLong(1, Long.MAX_VALUE), null);
+    }
+
+    private Founding.Status run(Founding attempt, long millis) {
         Founding.Status status = Founding.Status.WAITING;
         for (long end = nowMillis + millis; nowMillis < end && status == Founding.Status.WAITING; ) {
             status = attempt.step();
