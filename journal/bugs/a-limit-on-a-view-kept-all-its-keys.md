@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on budgets.
 
-**How it showed.** `SELECT n FROM by_note LIMIT 99999`, on a view grouped by texts of 2,000 characters, ran the node out of heap. `LIMIT 100000` worked.
+**How it showed.** `SELECT n FROM by_note LIMIT 99999`, on a view grouped by texts of 2,000 characters, ran the node out of heap. So did 32 readers at once with ordinary keys. `LIMIT 100000` worked.
 
 **Cause.** For a `LIMIT` without an order, the coordinator keeps the first keys and sends them to every node. They were bounded by count, and not in bytes.
 

@@ -1,8 +1,8 @@
-# Sums over changing lists ended every node
+# Sums over changing lists ended a worker
 
 **Found by** an independent tester (a model), on budgets.
 
-**How it showed.** One client summed the rows of 300 long account names, with another list each time. After some hundred statements the nodes ran out of heap.
+**How it showed.** One client summed the rows of 300 long account names, with another list each time. After about 1,000 statements a node that only scanned ran out of heap.
 
 **Cause.** Workers and coordinators keep small rollups by their question. The caches weighed only the answers, at about 1 KB each, while each question held its whole list.
 

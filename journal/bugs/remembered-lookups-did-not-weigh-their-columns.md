@@ -1,8 +1,8 @@
-# Paging through a wide table filled the heap with plans
+# Remembered lookups were not weighed by their columns
 
-**Found by** an independent tester (a model), on budgets.
+**Found by** an independent tester (a model), on budgets, as a lead.
 
-**How it showed.** Clients paged through a table of 1,000 columns by its key, with each `OFFSET` in the text. Each page left a plan on the node's heap.
+**How it showed.** Only in a test. Paging through a table of 1,000 columns by its key, with each `OFFSET` in the text, leaves a plan for each page on the heap. In 1,700 pages that ended no node.
 
 **Cause.** The statements that mirrors can answer were bounded by count, at 2,048, and the lists of columns that they read at 4,096. The planner's own caches already weighed their plans.
 
