@@ -8,4 +8,4 @@
 
 **Fix.** It has the statement's deadline, and a cancel ends the wait. An INSERT with a value that needs a type still needs the SQL process.
 
-**Test.** None in the suite. The tester's script stops the process.
+**Test.** `PostgresUntypedValuesTest.aTimeoutOrACancelEndsTheWaitForTypes`, which stops the process.

@@ -97,7 +97,7 @@ class PostgresCastsTest extends PostgresFixture {
                 "price = CAST('0.00012' AS numeric) AND price = numeric '0.00012'",
                 "price = '0.00012'::numeric::numeric AND price = ('{0.00012}'::numeric[]::numeric[])[1]",
                 "-price = CAST(-0.00012 AS numeric) AND -price = (-0.00012)::numeric AND price = ('0.00012')::numeric",
-                "b = '\\x0102'::pg_catalog.bytea AND abs(-0.00012)::numeric = 0",
+                "b = '\\x0102'::pg_catalog.bytea AND abs(-0.00012)::numeric = price",
                 "100000 * CAST('100000' AS numeric) = 10000000000 AND 7 // decimal '2' = 3.5",
                 "float '0.1234567890123' = 0.1234567890123e0",
                 "E'Z\\u00fcrich \\U0001F600\\u0027\\\\u0041' = 'Zürich \uD83D\uDE00''\\u0041'"
@@ -308,15 +308,53 @@ class PostgresCastsTest extends PostgresFixture {
                 .isEqualTo("42601");
     }
 
-    /** A known issue: a column's text is cast as DuckDB casts it. PostgreSQL gives 14:00, and the bytes 01 and 05. */
-    @Test
-    void expectedFailureOfAColumnsTextThatIsCast() throws SQLException {
-        run("CREATE TABLE raw (clock TEXT, bytes TEXT)");
-        run("INSERT INTO raw VALUES ('02:00:00 PM', '\\x0105')");
-        assertThat(run("SELECT clock::time, hex(bytes::bytea) FROM raw")).containsExactly("02:00:00|013035");
+    /** Each answer is PostgreSQL's. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            s::time                              | 02:00:00 PM                       | 14:00:00
+            CAST(t.s AS time)                    | 12:30 am                          | 00:30:00
+            concat('2027-07-05 ', s)::timestamp  | 2:00 pm                           | 2027-07-05 14:00:00
+            max(s) OVER ()::timestamp::date      | 2027-07-05 11:00 PM               | 2027-07-05
+            s::timestamp with time zone          | 2027-07-05 11:00 BST              | 2027-07-05 10:00:00+00
+            s::timestamptz                       | 2027-07-05 02:00:01.5 PM CET      | 2027-07-05 13:00:01.5+00
+            s::timestamptz                       | 2027-07-05 02:00 PM +02           | 2027-07-05 12:00:00+00
+            s::timestamptz                       | 2027-07-05 07:00:00 UTC+3         | 2027-07-05 10:00:00+00
+            s::timestamptz                       | 2027-07-05 10:00:00 EST5EDT       | 2027-07-05 14:00:00+00
+            s::timestamptz                       | 2027-07-05 10:00:00 Europe/Berlin | 2027-07-05 08:00:00+00
+            s::timestamptz                       | 2027-07-05T10:00:00Z              | 2027-07-05 10:00:00+00
+            s::timestamp < DATE '0001-01-01'     | 0044-03-15 12:00 PM BC            | t
+            true AND (s)::time > '13:00'         | 02:00 PM                          | t
+            s::bytea                             | \\x0105                           | \\x0105
+            s::bytea                             | abc                               | \\x616263
+            """)
+    void aColumnsTextIsCastAsInPostgres(String cast, String text, String result) throws SQLException {
+        assertThat(withText("SELECT %s FROM (SELECT max(?::text) AS s) t".formatted(cast), text))
+                .containsExactly(result);
     }
 
-    /** A known issue: this is DuckDB's answer. PostgreSQL gives 1.23456. */
+    @Test
+    void aChangedCastIsStoredGroupedAndLabelled() throws SQLException {
+        run("CREATE TABLE raw (stamp TEXT, bytes TEXT, f DOUBLE)");
+        run("CREATE TABLE cooked (ts TIMESTAMP, b BLOB, n DECIMAL(10,5))");
+        String casts = "SELECT stamp::timestamp, bytes::bytea, sum(f::numeric) FROM raw GROUP BY stamp::timestamp, 2";
+        run("CREATE MATERIALIZED VIEW cooking AS " + casts);
+        run("INSERT INTO raw VALUES ('2027-07-05 02:00 PM', '\\x0105', 1.23456), (NULL, NULL, NULL)");
+        run("INSERT INTO cooked " + casts);
+        assertThat(run("FROM cooked ORDER BY ts"))
+                .containsExactly("2027-07-05 14:00:00|\\x0105|1.23456", "null|null|null");
+        try (PreparedStatement select = connection.prepareStatement(casts)) {
+            assertThat(select.getMetaData().getColumnLabel(1)).isEqualTo("stamp::timestamp");
+            assertThat(select.getMetaData().getScale(3)).isEqualTo(15);
+        }
+    }
+
+    @Test
+    void aCastOfAnotherTypeIsLeftAsItIs() throws SQLException {
+        createMoments();
+        assertThat(run("EXPLAIN SELECT ts::time, tz::timestamp FROM moments"))
+                .noneMatch(line -> line.contains("regexp"));
+    }
+
     @Test
     void roundingKeepsTheDigitsOfWhatIsComputed() throws SQLException {
         for (String condition : List.of(
@@ -333,9 +371,36 @@ class PostgresCastsTest extends PostgresFixture {
         }
     }
 
+    /** Each holds in PostgreSQL. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n::numeric = 1.23456 AND CAST(n * n AS decimal) = 1.5241383936",
+                "f::numeric = 1.23456 AND s::numeric = 1.23456 AND g::numeric = 1.23456",
+                "f::double precision::numeric::numeric = 1.23456 AND .12345::numeric = 0.12345",
+                "round(-f::numeric, 4) = -1.2346 AND round((ARRAY[f])[1]::numeric, 4) = 1.2346",
+                "(cents * 100)::numeric = 435",
+                "f::numeric * f::numeric * 1000000000000 = 1524138393600",
+                "f::numeric * 1000000000000 * f::numeric = 1524138393600",
+                "extract(epoch FROM ts)::numeric = 1814781600.123456",
+                "round(extract(epoch FROM ts)::numeric, 6) = 1814781600.123456",
+                "(extract(epoch FROM ts) * 1000)::numeric = 1814781600123.456",
+                "round(cost::numeric, 2) = 81481.88 AND cost::numeric = 81481.875"
+            })
+    void aBareNumericKeepsItsOperandsDigits(String condition) throws SQLException {
+        assertThat(run("SELECT count(*) FROM (SELECT 1.23456 AS n, 1.23456::float8 AS f, 1.23456::real AS g,"
+                        + " '1.23456'::text AS s, 4.35::float8 AS cents, 54321.25::real * 1.5 AS cost,"
+                        + " TIMESTAMP '2027-07-05 10:00:00.123456' AS ts) t WHERE " + condition))
+                .containsExactly("1");
+    }
+
+    /** A known issue: no DECIMAL has room for every DOUBLE's digits. PostgreSQL keeps all five. */
     @Test
-    void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
-        assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
+    void expectedFailureOfATinyDoubleThatIsCastToABareNumeric() throws SQLException {
+        assertThat(run("SELECT x::numeric, y::numeric FROM (SELECT 1.2345e-13 AS x, 1.2345e-7 AS y)"))
+                .containsExactly("0.000000000000123|0.000000123450000");
+        assertThat(run("SELECT y::numeric * n FROM (SELECT 1.2345e-7 AS y, 1 AS n)"))
+                .containsExactly("0.000000123");
     }
 
     /** A known issue: the parameter keeps its time of day. PostgreSQL makes a date of it, and finds the row both times. */

@@ -90,6 +90,14 @@ abstract class PostgresFixture {
         return rows;
     }
 
+    static ProcessHandle sqlProcessOfFirstNode() {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.info().commandLine().orElse("").contains("/n1/engine/"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     static PSQLException failure(ThrowingCallable call) {
         PSQLException failure = catchThrowableOfType(PSQLException.class, call);
         assertThat((Throwable) failure).isNotNull();

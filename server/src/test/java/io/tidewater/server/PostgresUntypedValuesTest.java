@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -225,6 +227,31 @@ class PostgresUntypedValuesTest extends PostgresFixture {
             select.setObject(1, "2027-07-05 10:30:00+02", Types.OTHER);
             assertThat(rows(select.executeQuery())).containsExactly("2027-07-05|2027-07-05|1");
         }
+    }
+
+    /** A describing gives up after 30 s. JDBC's own timeout sends a cancel. */
+    @ParameterizedTest
+    @CsvSource({"1s, 0", "0, 2"})
+    void aTimeoutOrACancelEndsTheWaitForTypes(String timeout, int cancelSeconds) throws Exception {
+        createSamples(connection);
+        run("SELECT median(tz) FROM samples");
+        run("SET statement_timeout = '%s'".formatted(timeout));
+        ProcessHandle engine = sqlProcessOfFirstNode();
+        signal("STOP", engine);
+        try (Statement select = connection.createStatement()) {
+            select.setQueryTimeout(cancelSeconds);
+            Deadline patience = Deadline.afterMillis(20_000);
+            String state = stateOf(() -> select.execute("FROM samples WHERE tz > '2027-07-05 10:00:00+02'"));
+            assertThat(patience.hasPassed()).isFalse();
+            assertThat(state).isEqualTo("57014");
+        } finally {
+            signal("CONT", engine);
+        }
+    }
+
+    private static void signal(String name, ProcessHandle process) throws IOException, InterruptedException {
+        Process kill = new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(name, process.pid())).start();
+        assertThat(kill.waitFor()).isZero();
     }
 
     /** The sum of the IDs of the rows that meet the condition. */

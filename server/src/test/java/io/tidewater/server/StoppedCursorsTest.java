@@ -44,12 +44,4 @@ class StoppedCursorsTest extends PostgresFixture {
                 .isEqualTo(IntStream.range(1, rows).toArray());
         connection.commit();
     }
-
-    private static ProcessHandle sqlProcessOfFirstNode() {
-        return ProcessHandle.current()
-                .children()
-                .filter(child -> child.info().commandLine().orElse("").contains("/n1/engine/"))
-                .findFirst()
-                .orElseThrow();
-    }
 }
