@@ -160,7 +160,7 @@ final class OperandCasts {
         // A parameter's value brings its own places, and so may the cast that a column comes from.
         boolean mayHaveMore = operandOf(cast).anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
                 || (scale > Casts.BARE_SCALE
-                        && casts.stream().anyMatch(other -> other != cast && other.target() == Target.NUMERIC));
+                        && casts.stream().anyMatch(other -> !other.equals(cast) && other.target() == Target.NUMERIC));
         if (mayHaveMore || List.of("TEXT", "JSON", "").contains(type)) {
             return new Change(UnaryOperator.identity(), decimal(Math.max(scale, places)));
         }
