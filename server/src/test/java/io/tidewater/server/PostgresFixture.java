@@ -90,10 +90,11 @@ abstract class PostgresFixture {
         return rows;
     }
 
+    /** All nodes in one JVM load the same library, so only the folder for spilling tells them apart. */
     static ProcessHandle sqlProcessOfFirstNode() {
         return ProcessHandle.current()
                 .children()
-                .filter(child -> child.info().commandLine().orElse("").contains("/n1/engine/"))
+                .filter(child -> child.info().commandLine().orElse("").contains("/n1/engine/spill"))
                 .findFirst()
                 .orElseThrow();
     }
