@@ -11,6 +11,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,46 @@ class NodeIdTest extends ClusterFixture {
         join("n4");
 
         assertThat(nodes.current().members().get("n4").runId()).isEqualTo(nodes.runId("n4"));
+    }
+
+    @Test
+    void aFolderComesBackFromAddressesAtWhichItWasRegisteredButNeverReached() {
+        startWithTable();
+        join("n4");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            String wrong = "127.0.0.1:" + TestPorts.take(1);
+            nodes.kill("n4");
+            nodes.advertised.put("n4", wrong);
+            nodes.start("n4");
+            nodes.awaitState(
+                    "n4 is at " + wrong,
+                    state -> state.members().get("n4").nativeAddress().equals(wrong));
+        }
+
+        nodes.kill("n4");
+        nodes.advertised.clear();
+        nodes.start("n4");
+
+        awaitAnswer("n4", "an operator");
+        assertThat(nodes.current().members().get("n4").runId()).isEqualTo(nodes.runId("n4"));
+    }
+
+    @Test
+    void theCopyThatAMoveHasLeftBehindStaysOut() throws IOException {
+        startWithTable();
+        join("n4");
+        String home = nodes.current().members().get("n4").nativeAddress();
+        nodes.cutOff("n4").close();
+        nodes.saveDisk("n4");
+        join("n4");
+        long moved = nodes.runId("n4");
+        nodes.kill("n4");
+
+        nodes.putBackDisk("n4");
+        nodes.advertised.put("n4", home);
+        nodes.start("n4");
+
+        assertStaysOut("n4", moved, "has a later folder");
     }
 
     @Test
@@ -183,11 +224,16 @@ class NodeIdTest extends ClusterFixture {
     }
 
     private void assertStaysOut(String id, long holder, String reason) {
+        awaitAnswer(id, reason);
+        assertThat(nodes.current().members().get(id).runId()).isEqualTo(holder);
+    }
+
+    /** Until the node is in, or is told that. */
+    private void awaitAnswer(String id, String reason) {
         await(
                 id + " has its answer",
                 () -> nodes.cluster(id).holdsLease()
                         || String.valueOf(nodes.part(id).describe().waitingFor())
                                 .contains(reason));
-        assertThat(nodes.current().members().get(id).runId()).isEqualTo(holder);
     }
 }

@@ -76,6 +76,9 @@ final class TestCluster implements AutoCloseable {
     /** Nodes that run elsewhere than that. */
     final Map<String, String> machines = new HashMap<>();
 
+    /** Nodes that name an address other than the one at which they listen. */
+    final Map<String, String> advertised = new HashMap<>();
+
     private final Path root;
     private final Map<String, String> settings = new HashMap<>();
     private final Map<String, Integer> ports = new HashMap<>();
@@ -117,8 +120,8 @@ final class TestCluster implements AutoCloseable {
     void start(String id) {
         LoopbackNode node = new LoopbackNode(id, root.resolve(id), settings, port(id));
         long runId = node.context().runId();
-        Member self =
-                new Member(id, runId, node.address(), "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
+        String address = advertised.getOrDefault(id, node.address());
+        Member self = new Member(id, runId, address, "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
         ControlPart part = ControlPart.start(
                 node.context(),
                 self.at(machines.getOrDefault(id, machine) + " " + node.address()),

@@ -49,6 +49,7 @@ public final class Joining implements AutoCloseable {
     private final Peers peers;
     private final StoreProof proof;
     private final MembershipFile file;
+    private final String address;
     private final long folderId;
     private final @Nullable String folderKey;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
@@ -79,9 +80,16 @@ public final class Joining implements AutoCloseable {
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    public Joining(NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters) {
+    /** @param address the native one that this run registers */
+    public Joining(
+            NodeContext context,
+            String address,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            List<String> voters) {
         this.tables = tables;
         this.store = store;
+        this.address = address;
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
         this.folderId = isNew() ? context.runId() : kept.folderId();
@@ -151,7 +159,7 @@ public final class Joining implements AutoCloseable {
     }
 
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
-    public void joined(long clusterId, String address, ClusterState state) {
+    public void joined(long clusterId, ClusterState state) {
         peers.belongTo(clusterId);
         List<Long> runs = voters.stream()
                 .map(state.members()::get)
@@ -182,6 +190,7 @@ public final class Joining implements AutoCloseable {
         while (!proved.isDone()) {
             try {
                 Identity identity = prove();
+                forgetOtherAddress();
                 peers.belongTo(identity.clusterId());
                 recordedIncarnation = identity.incarnation();
                 proved.complete(identity);
@@ -240,6 +249,15 @@ public final class Joining implements AutoCloseable {
                 Thread.sleep(MAX_PAUSE_MILLIS);
                 doubts.release();
             }
+        }
+    }
+
+    /** The controller may register this run and never reach it. Back at its old address, the folder must not pass for a copy left there. */
+    private void forgetOtherAddress() {
+        if (kept.joinedAt() != null && !kept.joinedAt().equals(address)) {
+            MembershipFile.Content content = kept.withoutAddress();
+            file.write(content);
+            kept = content;
         }
     }
 

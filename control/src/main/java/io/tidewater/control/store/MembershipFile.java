@@ -19,7 +19,7 @@ final class MembershipFile {
      *
      * @param aliases see {@link StoreProof#aliases}
      * @param folderId that of the first run that joined from this folder
-     * @param joinedAt the native address of the latest
+     * @param joinedAt the native address of the latest, unless a later run has asked to join at another
      * @param folderKey see {@link #folderKey}
      */
     record Content(
@@ -30,6 +30,10 @@ final class MembershipFile {
             @Nullable String joinedAt,
             @Nullable String folderKey) {
         static final Content NONE = new Content(0, "", Map.of(), 0, null, null);
+
+        Content withoutAddress() {
+            return new Content(clusterId, storeAddress, aliases, folderId, null, folderKey);
+        }
     }
 
     private final Path path;
