@@ -67,6 +67,17 @@ class CurrentCopyTest {
         assertWaitsForTheRightStore();
     }
 
+    /** The right store then lacks the last commit too, as an old copy does. */
+    @Test
+    void aCommitThatSlipsIntoTheCopyInAnOutageIsTheLast() {
+        cluster.store.setDown(true);
+        mislead(0);
+        cluster.writeDurably(0, 6);
+        cluster.store.setDown(false);
+
+        assertNextRowWaits();
+    }
+
     @Test
     void noTableIsCreatedInTheCopy() {
         cluster.kill(0);
@@ -91,7 +102,7 @@ class CurrentCopyTest {
     }
 
     @Test
-    void aNodeOnAnOldCopyHasNoSay() {
+    void aNodeOnAnOldCopyLosesATie() {
         cluster.writeDurably(0, 6);
         cluster.kill(2);
         cluster.publish();
@@ -127,21 +138,36 @@ class CurrentCopyTest {
         assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
     }
 
+    /** A known issue: the row should wait, but each look goes to the right store. */
+    @Test
+    void expectedFailureOfAGatewayThatSendsOnlySomeRequestsToTheCopy() {
+        byte[] before = cluster.store.bytes(POINTER);
+        cluster.route = (node, call) -> node == 0 && call.equals("putIf") ? copy : cluster.store;
+
+        cluster.writeDurably(0, 6);
+
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
+    }
+
     private void mislead(int misled) {
         cluster.route = (node, _) -> node == misled ? copy : cluster.store;
     }
 
     private void assertWaitsForTheRightStore() {
-        cluster.write(0, 6);
+        assertNextRowWaits();
+
+        cluster.route = (_, _) -> cluster.store;
+        cluster.awaitDurable();
+        cluster.assertAllDurable();
+    }
+
+    private void assertNextRowWaits() {
+        cluster.write(0, 9);
         cluster.sealNow();
         await(
                 "the seal has had its answer",
                 () -> !cluster.node(0).lake().catalog().sealingError(Tables.ID).isEmpty()
                         || cluster.node(0).leader().backlogBytes(Tables.ID) == 0);
         assertThat(cluster.node(0).leader().backlogBytes(Tables.ID)).isPositive();
-
-        cluster.route = (_, _) -> cluster.store;
-        cluster.awaitDurable();
-        cluster.assertAllDurable();
     }
 }

@@ -27,10 +27,12 @@ public final class StorePoll {
     public enum Sight {
         SEEN,
         UNSEEN,
+        /** Not seen, and nor is what came before it. */
+        BEHIND,
         UNKNOWN
     }
 
-    /** @param earlierKey an object that was there before. A store without it is out of date, and has no say */
+    /** @param earlierKey an object that was there before. A store without it may be an old copy, so it loses a tie */
     record Upload(String key, @Nullable String earlierKey) {}
 
     private static final Method<Upload, Reply> UPLOAD =
@@ -82,7 +84,7 @@ public final class StorePoll {
                     }
                     deadline.await(cluster.confirmStore(deadline));
                     String earlier = upload.earlierKey();
-                    return earlier == null || has.test(earlier, deadline) ? Sight.UNSEEN : Sight.UNKNOWN;
+                    return earlier == null || has.test(earlier, deadline) ? Sight.UNSEEN : Sight.BEHIND;
                 }));
     }
 
@@ -134,7 +136,7 @@ public final class StorePoll {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
                     "Nodes %s do not see what this node writes to the store. Does one of them, or this one, reach a copy of it?"
-                            .formatted(String.join(", ", saying(Sight.UNSEEN))));
+                            .formatted(String.join(", ", saying(Sight.UNSEEN, Sight.BEHIND))));
         }
     }
 
@@ -147,9 +149,11 @@ public final class StorePoll {
                     .filter(call -> !call.getValue().isDone() && !isSilent(call.getKey(), probes))
                     .map(Map.Entry::getValue)
                     .toArray(CompletableFuture[]::new);
-            int margin = 1 + saying(Sight.SEEN).size() - saying(Sight.UNSEEN).size();
+            int margin = 1
+                    + saying(Sight.SEEN).size()
+                    - saying(Sight.UNSEEN, Sight.BEHIND).size();
             if (awaited.length == 0 || margin > awaited.length) {
-                return margin;
+                return margin == 0 && !saying(Sight.BEHIND).isEmpty() ? 1 : margin;
             }
             try {
                 Deadline.afterMillis(PROBE_MILLIS).await(CompletableFuture.anyOf(awaited));
@@ -173,10 +177,10 @@ public final class StorePoll {
         return !saying(Sight.SEEN).isEmpty();
     }
 
-    private List<String> saying(Sight sight) {
+    private List<String> saying(Sight... sights) {
         return calls.entrySet().stream()
                 .filter(call -> call.getValue().state() == Future.State.SUCCESS
-                        && call.getValue().resultNow().sight() == sight)
+                        && List.of(sights).contains(call.getValue().resultNow().sight()))
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
