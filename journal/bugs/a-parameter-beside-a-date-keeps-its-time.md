@@ -8,6 +8,8 @@ The code gave 25 before strings had the types that they meet (`51f1d499` and its
 **Cause.** PostgreSQL makes a DATE of the parameter. Here a parameter that is compared with a date keeps its time of day, as the manual has said since before this change.
 So `day = $1` differs too, and both differed before with other times. The earlier answer seems to have been right by chance: the value was read as an instant, which is midnight in UTC.
 
-**Fix.** None was tried. PostgreSQL's answer needs an exception to the manual's rule, on which programs may rely. `$1::date` compares days.
+**Fix.** None was kept. Making a DATE of such a parameter gave PostgreSQL's answer in 122 of the 150 conditions that differ, of 6,200. But 0.3.0's manual promises the time of day,
+and its PostgreSQL port keeps it: `day >= $1` with `2027-07-05 10:00:00` gives 12 rows there and here, and 36 in PostgreSQL. A program that relies on it would silently get other rows.
+A time without a zone would also need a binding wherever it is compared, which most statements are now spared. `$1::date` compares days.
 
 **Test.** `PostgresCastsTest.expectedFailureOfAnUntypedTimeThatIsComparedWithADate`.
