@@ -6,7 +6,7 @@
 
 **Cause.** Arrow infers a column's type from its first value, and takes a later number for a count of that type's unit.
 
-**Fix.** The client refuses such a column with `INVALID_ROW`, before anything is sent.
+**Fix.** The client refuses such a column with `INVALID_ROW`, before anything is sent. The first fix knew only Python's `int` and `float`, and another tester got a `Decimal` and NumPy's numbers through.
 
 **Cost.** One more pass over each column of Python's own dates or times.
 

@@ -1,6 +1,7 @@
 """A producer stores a value as it was given, or refuses it."""
 
 import datetime
+import decimal
 import math
 
 import numpy
@@ -194,7 +195,7 @@ def test_a_slice_is_sent_without_the_rest_of_its_source(client, table, form):
 
 @pytest.mark.parametrize("dtype", ["object", "category"])
 @pytest.mark.parametrize("first", [datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 5, 10)])
-@pytest.mark.parametrize("number", [46392, 46392.5])
+@pytest.mark.parametrize("number", [46392, 46392.5, decimal.Decimal(46392)])
 def test_a_number_among_times_is_refused(client, table, dtype, first, number):
     client.query(f"CREATE TABLE {table} (ts {'TIMESTAMP' if isinstance(first, datetime.datetime) else 'DATE'})")
     producer = client.producer(table)
@@ -204,6 +205,15 @@ def test_a_number_among_times_is_refused(client, table, dtype, first, number):
     producer.write(pandas.DataFrame({"ts": pandas.Series([first, math.nan, None, pandas.NA], dtype=dtype)}))
 
     assert client.query(f"SELECT count(*) AS n, count(ts) AS times FROM {table}").to_dicts() == [{"n": 4, "times": 1}]
+
+
+@pytest.mark.parametrize("number", [numpy.int64(46392), numpy.float32(46392)])
+def test_numpys_number_among_dates_is_refused(client, table, number):
+    client.query(f"CREATE TABLE {table} (day DATE)")
+    days = pandas.Series([datetime.date(2027, 1, 5), number], dtype=object)
+
+    with pytest.raises(TidewaterError, match="Column day has the number"):
+        client.producer(table).write(pandas.DataFrame({"day": days}))
 
 
 def test_a_frame_keeps_the_types_of_columns_with_one_name(client):

@@ -4,6 +4,7 @@ import base64
 import datetime
 import decimal
 import json
+import numbers
 import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
@@ -109,7 +110,7 @@ def _refuse_numbers(times: "pandas.Series[Any]", name: str) -> None:
     if getattr(times.dtype, "categories", times).dtype != object:
         return
     for value in times.dropna():
-        if isinstance(value, int | float):
+        if isinstance(value, numbers.Number):
             message = f"Column {name} has the number {value} among dates or times"
             raise TidewaterError("INVALID_ROW", message, outcome="not_written")
 
