@@ -6,7 +6,7 @@
 
 **Cause.** A folder's value counted as one more field of the file, so its point was taken for a mark of thousands.
 
-**Fix.** In a folder's plain number the point is a decimal point, and proves nothing about the file.
+**Fix.** In a folder's plain number the point is a decimal point, and proves nothing about the file. The first fix missed a plus, an exponent and an escaped point, as another tester showed.
 
 **Cost.** `--decimal comma` no longer makes a thousand of `n=1.000`.
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderRecords implements Records {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+
+    private static final Pattern POINTED = Pattern.compile("\\s*[+-]?\\d*\\.\\d+([eE][+-]?\\d+)?\\s*");
 
     private final Records file;
     private final List<String> folderNames = new ArrayList<>();
@@ -48,7 +51,7 @@ final class FolderRecords implements Records {
                 }
                 folderNames.add(name);
                 folderValues.add(value.equals(NULL) ? null : unescape(value));
-                folderForms.add(value.matches("-?\\d+\\.\\d+") ? Form.FOLDER_NUMBER : Form.FIELD);
+                folderForms.add(POINTED.matcher(unescape(value)).matches() ? Form.FOLDER_NUMBER : Form.FIELD);
             }
         }
     }

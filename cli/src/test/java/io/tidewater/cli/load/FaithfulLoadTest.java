@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load keeps every row and value, or says where it cannot. A case without columns makes its table, and ¶ ends a line. */
 class FaithfulLoadTest {
@@ -180,9 +181,10 @@ class FaithfulLoadTest {
                         .formatted("0".repeat(23), "0".repeat(22)));
     }
 
-    @Test
-    void aFoldersPointIsADecimalPointWhateverTheFileHas() throws IOException {
-        Path folder = Files.createDirectory(directory.resolve("kv=6.125"));
+    @ParameterizedTest
+    @ValueSource(strings = {"6.125", "+6.125", "6%2E125", "6.125e-00", "6.125E0"})
+    void aFoldersPointIsADecimalPointWhateverTheFileHas(String value) throws IOException {
+        Path folder = Files.createDirectory(directory.resolve("kv=" + value));
         Path file = Files.writeString(folder.resolve("part.csv"), "wh;meter\n1,5;a\n");
 
         assertThat(load(file, "kv DOUBLE, wh DOUBLE, meter TEXT", null)).isEqualTo("6.125,1.5,a");
