@@ -7,7 +7,14 @@ import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.core.wire.Connection;
+import io.tidewater.core.wire.Hello;
+import io.tidewater.core.wire.Network;
+import io.tidewater.core.wire.Records;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,6 +22,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A Java program holds a table whose name goes to another. */
 class SwappedTableTest {
+    /** As clients before 0.4.0 send it. */
+    record ByName(String table, int timeoutMillis) {}
+
+    @Test
+    void anEarlierClientStillAsksByName(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
+                Network network = new Network("test", 1)) {
+            cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 2)");
+            Connection connection = new Connection(
+                    network, new InetSocketAddress("127.0.0.1", cluster.port(0) + 1), Hello.ofClient(null));
+            Watermarks.Request request =
+                    Records.fromBytes(Records.toBytes(new ByName("t", 120_000)), Watermarks.Request.class);
+
+            Watermarks answer =
+                    connection.call(ClientProtocol.WATERMARKS, request, 120_000).join();
+
+            assertThat(answer.stages().get("durable").positions()).hasSize(2);
+        }
+    }
+
     @Test
     void itsWatermarksStayItsOwn(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());

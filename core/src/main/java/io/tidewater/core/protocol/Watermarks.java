@@ -20,8 +20,8 @@ public record Watermarks(Map<String, Stage> stages) {
      */
     public record Stage(@Nullable Token token, long[] positions, List<Laggard> behind) {}
 
-    /** @param tableId decides over the name, unless it is 0 */
-    public record Request(String table, long tableId, int timeoutMillis) {
+    /** @param tableId decides over the name. Clients before 0.4.0 leave it out */
+    public record Request(String table, @Nullable Long tableId, int timeoutMillis) {
         public Request {
             requireNonNull(table, "table");
         }
