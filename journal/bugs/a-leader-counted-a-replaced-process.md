@@ -10,6 +10,6 @@
 
 **Cost.** Eight bytes in each message between logs.
 
-**What is left.** A leader that has not heard of the replacement itself still counts the old process.
+**What was left.** A leader whose own state was old [still counted the old process](a-cut-off-leader-went-back-to-a-replaced-process.md).
 
 **Test.** `DisplacedRunTest.itsAcknowledgmentsMakeNoRowReplicated` fails without the fix.

@@ -20,7 +20,6 @@ import io.tidewater.log.wal.Disk;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.Original;
@@ -55,6 +54,7 @@ public final class LogNode {
     private final Proofs proofs;
     private final Tails tails;
     private final Vouching vouching;
+    private final Senders senders = new Senders();
     private final Map<String, Upstream> upstreams = new TreeMap<>();
 
     private long tickedMillis;
@@ -149,7 +149,7 @@ public final class LogNode {
     public void onMessage(String from, Envelope envelope) {
         if (!isRegistered()
                 || envelope.incarnation() != partitions.state().incarnation()
-                || isDisplaced(from, envelope)) {
+                || !senders.hears(from, envelope, partitions.state(), upstreams.get(from), local.now())) {
             return;
         }
         switch (envelope.message()) {
@@ -398,25 +398,6 @@ public final class LogNode {
         } else if (assignment.leader().equals(local.nodeId()) && assignment.leaderRunId() == local.runId()) {
             recoveries.begin(partition, previous);
         }
-    }
-
-    /**
-     * Whether the sender has lost its ID, as a state no older than its own shows. If this node's is older, the sender may be a
-     * new run, and is heard unless the registered one still pings.
-     */
-    private boolean isDisplaced(String nodeId, Envelope envelope) {
-        Member registered = partitions.state().members().get(nodeId);
-        if (registered != null && registered.runId() == envelope.runId()) {
-            return false;
-        }
-        if (envelope.stateVersion() <= stateVersion()) {
-            return true;
-        }
-        Upstream known = upstreams.get(nodeId);
-        return registered != null
-                && known != null
-                && known.runId() == registered.runId()
-                && local.now() < known.grantedUntilMillis();
     }
 
     private Upstream upstream(String nodeId, long runId) {

@@ -15,16 +15,13 @@ import org.junit.jupiter.api.Test;
 
 /** A process that was replaced under its node's ID, and has woken. It hears no news, and pings its former peers. */
 class DisplacedRunTest {
-    /** With this version of the state, a receiver cannot tell the run from a new one. */
-    private static final long NEWER = Long.MAX_VALUE;
-
     private final Scene scene = new Scene(1);
 
     @Test
     void itsPingsDoNotEndItsSuccessorsSessions() {
         SimNode leader = scene.node(0);
-        Envelope ping =
-                new Envelope(1, leader.runId() + 1, NEWER, new Message.Ping(0, 0, false, new Demand(0, 0, 0, 0)));
+        Envelope ping = new Envelope(
+                1, leader.runId() + 1, newerVersion(), new Message.Ping(0, 0, false, new Demand(0, 0, 0, 0)));
         for (SimNode follower : List.of(scene.node(1), scene.node(2))) {
             scene.scheduler.every(100, 100, () -> scene.world.network.send(leader, follower, ping));
         }
@@ -43,6 +40,26 @@ class DisplacedRunTest {
         scene.controller.failsOver = false;
         scene.controller.displace(scene.node(1));
         scene.scheduler.runFor(100);
+        scene.world.network.cut(scene.node(0), scene.node(2));
+
+        assertThat(scene.write(0, 5, Level.REPLICATED).problem()).isNotNull();
+    }
+
+    @Test
+    void aLeaderWhoseStateIsOldDoesNotGoBackToItFromItsSuccessor() {
+        scene.lake.down = true;
+        scene.controller.failsOver = false;
+        scene.controller.setReachable(scene.node(0), false);
+        scene.world.network.cut(scene.node(0), scene.node(1));
+        scene.world.network.cut(scene.node(1), scene.node(0));
+        scene.controller.displace(scene.node(1));
+        scene.scheduler.runFor(1_000);
+        Envelope fromSuccessor = new Envelope(
+                1, scene.node(1).runId() + 1, scene.controller.state().version(), new Message.SessionEnded());
+        scene.node(0).step(log -> log.onMessage("n1", fromSuccessor));
+
+        scene.world.network.heal();
+        scene.scheduler.runFor(1_000);
         scene.world.network.cut(scene.node(0), scene.node(2));
 
         assertThat(scene.write(0, 5, Level.REPLICATED).problem()).isNotNull();
@@ -79,13 +96,18 @@ class DisplacedRunTest {
                 scene.controller.assignment(0).epoch(),
                 new Item.Fenced(LogSummary.NO_LOG, LogMark.START, true, List.of()));
         scene.node(2)
-                .step(log ->
-                        log.onMessage("n1", new Envelope(1, displacedRunId, NEWER, new Message.Tell(List.of(answer)))));
+                .step(log -> log.onMessage(
+                        "n1", new Envelope(1, displacedRunId, newerVersion(), new Message.Tell(List.of(answer)))));
         scene.scheduler.runFor(1_000);
         scene.node(0).start();
         scene.node(1).start();
         scene.settle();
 
         assertThat(RecoveryTest.await(scene, position).problem()).isNull();
+    }
+
+    /** With this version of the state, a receiver cannot tell the run from a new one. */
+    private long newerVersion() {
+        return scene.controller.state().version() + 1;
     }
 }
