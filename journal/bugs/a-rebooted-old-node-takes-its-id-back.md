@@ -13,6 +13,6 @@ Checking the folder's last run against the list of displaced runs was the first 
 
 **Cost.** To go back to a replaced folder, an operator declares its successor gone, unless the folder is put in the successor's place on a machine that has not been rebooted.
 
-**What is left.** A copy of the holder's own folder that starts at a new address, or at the holder's, while the holder is silent, cannot be told from a disk that was rolled back. It counts as an old disk. Folders that joined before 0.4.0 all have one ID.
+**What is left.** [Two folders with one ID](two-folders-with-one-id.md) cannot always be told apart.
 
 **Tests.** `SuccessionTest` and `NodeIdTest`.

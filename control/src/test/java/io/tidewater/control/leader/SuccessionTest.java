@@ -127,6 +127,28 @@ class SuccessionTest {
         assertThat(getsId(run(home, 0), "elsewhere")).as("moved back").isTrue();
     }
 
+    /** The replaced one should stay out, but both have the ID 0, and neither says where it was a member. */
+    @Test
+    void expectedFailureOfAFolderThatWasReplacedBeforeFoldersHadIds() {
+        stopFirst();
+        assertThat(getsId(run("elsewhere", 0), ""))
+                .as("its successor, upgraded")
+                .isTrue();
+
+        assertThat(getsId(run(home, 0), "")).isTrue();
+    }
+
+    /** The copy should stay out, but it looks like the holder's own disk after a rollback and a move. */
+    @Test
+    void expectedFailureOfACopyThatWasLeftBehindAndStartsAtANewAddress() {
+        stopFirst();
+        assertThat(getsId(run("elsewhere", 0), home))
+                .as("the folder that moved")
+                .isTrue();
+
+        assertThat(getsId(run("a third address", 0), home)).isTrue();
+    }
+
     @Test
     void anEarlierFolderThatIsPutInTheHoldersOwnPlaceIsAnOldDisk() {
         replaceAt("elsewhere");
