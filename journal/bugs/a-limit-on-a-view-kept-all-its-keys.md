@@ -8,6 +8,6 @@
 
 **Fix.** Once the keys take 4 MiB of heap, it gives them up and reads the whole view, as for a larger `LIMIT`.
 
-**Cost.** A `LIMIT` of some tens of thousands, or of 1,000 such texts, reads the whole view.
+**Cost.** A `LIMIT` of some tens of thousands, or of 1,000 such texts, reads the whole view. A second tester measured that: on 8 million groups `LIMIT 30000` took 25 s in place of 0.8 s.
 
 **Test.** `FirstGroupsTest` fails without the fix.
