@@ -10,6 +10,8 @@
 it commits nothing, has no say in others' polls, and hands over as one that cannot reach the store does. That lasts until another node has seen one of its probes.
 Going by the committer's finding of an old copy was rejected, since a store that has gone back for all nodes gives the same finding.
 
+A tester (a model) then showed that a committer with no rows of its own had no failing work, since only the senders noted the uploads that it missed. It now notes them too.
+
 **Cost.** A node whose work keeps failing makes a PUT and a DELETE every 5 s, and each voter a GET. If only two nodes run, neither is outvoted, so neither hands over.
 
-**Test.** `CopiedStoreTest`.
+**Test.** `CopiedStoreTest`, and `CurrentCopyTest.aCommitterOnTheCopyThatLeadsNothingNamesTheUploadsThatItMisses`.

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.task.Background;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,25 @@ class CurrentCopyTest {
         cluster.store.setDown(false);
 
         assertNextRowWaits();
+    }
+
+    /** A node compares its store with the others' only while some of its own work fails. */
+    @Test
+    void aCommitterOnTheCopyThatLeadsNothingNamesTheUploadsThatItMisses() {
+        cluster.setCommitter(1);
+        cluster.publish();
+        mislead(1);
+        Background background = cluster.node(1).host().context().background();
+        BooleanSupplier isNamed = () ->
+                background.failing().stream().anyMatch(failing -> failing.work().equals("Finding uploads"));
+        cluster.write(0, 6);
+        cluster.sealNow();
+
+        await("it is named", isNamed);
+
+        cluster.route = (_, _) -> cluster.store;
+        cluster.awaitDurable();
+        await("the failure has ended", () -> !isNamed.getAsBoolean());
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ public final class Committer implements AutoCloseable {
     private final TableWriter writer;
     private final Consumer<TableWriter.Result> onCommit;
     private final Task task;
+    private final Trouble finding;
     private final LongAdder commits;
     private final LongAdder commitMillis;
     private final long periodMillis;
@@ -83,6 +85,7 @@ public final class Committer implements AutoCloseable {
         this.onCommit = onCommit;
         this.commits = node.metrics().counter("lake_commits_total", "Rounds of group commit on this node");
         this.commitMillis = node.metrics().counter("lake_commit_milliseconds_total", "Time spent in those rounds");
+        this.finding = node.background().trouble("Finding uploads", table.id());
         this.task = node.background().task("Committing", table.id(), threads, this::step);
         // The first round reads the pointer, and so learns what the last committer did.
         this.queue.add(new Request(new Change.Define(table), new CompletableFuture<>()));
@@ -175,6 +178,7 @@ public final class Committer implements AutoCloseable {
             commits.increment();
             commitMillis.add(Threads.nowMillis() - startMillis);
             onCommit.accept(result);
+            noteAbsent(result, batch);
             for (int index = 0; index < batch.size(); index++) {
                 Request request = batch.get(index);
                 if (request.change().uploads().stream().anyMatch(result.absent()::contains)) {
@@ -200,6 +204,17 @@ public final class Committer implements AutoCloseable {
         }
     }
 
+    /** It may be this node that reaches a copy of the store, and it looks into that only while work of its own fails. */
+    private void noteAbsent(TableWriter.Result result, List<Request> batch) {
+        if (batch.stream()
+                .flatMap(request -> request.change().uploads().stream())
+                .anyMatch(result.absent()::contains)) {
+            finding.failed(refusal(ErrorCode.UNAVAILABLE, "does not find uploaded files in its store"));
+        } else {
+            finding.succeeded();
+        }
+    }
+
     private synchronized List<Request> takeAll() {
         List<Request> batch = queue;
         queue = new ArrayList<>();
@@ -221,6 +236,7 @@ public final class Committer implements AutoCloseable {
             closed = true;
         }
         task.close();
+        finding.close();
         takeAll()
                 .forEach(request ->
                         request.verdict().completeExceptionally(refusal(ErrorCode.UNAVAILABLE, "has changed")));
