@@ -125,3 +125,6 @@ A review of new tests found these before CI did. Each still fails without its fi
 | `IdentityTest` sent a successor's registration once, and an election loses it. This is from reading | It is repeated, as a real node's is |
 | `StoreProofTest` could take a copy's voters away before the third had its proof, which then never gave way. This is from reading | It waits until all three vote |
 | `WrongStoreTest` allowed three such elections, and stops of 3.5 s every few seconds failed it | It tries for two minutes |
+| That scene of `IdentityTest`, now in `ClusterRecordTest`, needed one term of 10 s. Those stops left none, so it judged a scene with an election after two minutes | The finding is now [in the controller's log](bugs/old-nodes-acknowledge-after-a-restore.md). The test waits for that, and then holds through any elections |
+
+`NodeIdTest`'s two tests of a revoked key still fail under those stops. Each new leader starts the wait of 11 s again, and they allow 30 s.

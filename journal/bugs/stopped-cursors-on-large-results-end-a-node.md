@@ -11,4 +11,4 @@
 **Cost.** On such a node, the sixth to eleventh client that stops within a row of 5 MB gets `OVERLOADED` after 30 s, as do other reads of such rows meanwhile. That also held for open cursors, until they were made to let go of a row that they have sent (`StoppedCursorsTest`). Results go through the spill folder while stopped readers hold all the spare heap. Speed was not measured.
 
 **Test.** `DeliveryTest.aStatementWhoseClientHasStoppedHoldsOneLargeRowAndCountsIt`. Both scenes were run again on real nodes, and none ended.
-`DeliveryTest.expectedFailureOfAReadBehindClientsThatHaveStoppedWithinLargeRows` shows the refusal, which is open. A row cannot be sliced, so a client that stops within one holds it whole until it is dropped.
+The refusal was [fixed later](slow-clients-held-large-rows.md).

@@ -284,6 +284,11 @@ public final class ControlPart implements AutoCloseable {
         link.leave(deadline);
     }
 
+    /** Whether this node is a voter, and has applied a leader's finding that the store holds the cluster's successor. */
+    boolean hasLoggedSuccessor() {
+        return service != null && service.applied().ledger().replaced();
+    }
+
     /** The first step of {@link #close}, while the node still answers the next leader. */
     void retire() {
         if (service != null) {

@@ -134,6 +134,11 @@ final class ControllerService implements AutoCloseable {
         return trouble != null || lagging.error().isEmpty() ? trouble : voter.catchingUp();
     }
 
+    /** What this voter has applied so far. */
+    ControlState applied() {
+        return voter.state();
+    }
+
     /** Stops deciding, and if this voter leads, blocks until another does. */
     void retire() {
         thread.execute(this::resign);

@@ -94,26 +94,20 @@ class ClusterRecordTest extends ClusterFixture {
 
     /** Nothing that they acknowledge there could become durable. An outage is no sign that the store is theirs again. */
     @Test
-    void nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack() throws IOException {
+    void nodesLoseTheirLeasesOnAnotherClustersStoreUntilTheirOwnIsBack() {
         startWithTable();
         byte[] own = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         nodes.store.put(RECORD, record().put("clusterId", 7).toString().getBytes(UTF_8), soon());
 
-        // A leader that falls before it has logged its finding leaves the next one to serve. The scene needs one term.
-        Deadline patience = Deadline.afterMillis(120_000);
-        List<String> ballots;
-        List<String> serving;
-        do {
-            nodes.store.setDown(false);
-            ballots = nodes.ballots();
-            await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
-            nodes.store.setDown(true);
-            Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
-            await("earlier leases have run out", end::hasPassed);
-            serving =
-                    VOTERS.stream().filter(id -> nodes.cluster(id).holdsLease()).toList();
-        } while (!nodes.ballots().equals(ballots) && !patience.hasPassed());
-        assertThat(serving).isEmpty();
+        await("the controller knows", () -> nodes.namesFailure("holds another cluster"));
+        // A leader that falls before it has logged its finding leaves the next one to serve.
+        await(
+                "it is in the log",
+                () -> VOTERS.stream().anyMatch(id -> nodes.part(id).hasLoggedSuccessor()));
+        nodes.store.setDown(true);
+        Deadline end = Deadline.afterMillis(DefinitionsLease.MILLIS);
+        await("earlier leases have run out", end::hasPassed);
+        assertThat(VOTERS).noneMatch(id -> nodes.cluster(id).holdsLease());
 
         nodes.store.setDown(false);
         nodes.store.put(RECORD, own, soon());

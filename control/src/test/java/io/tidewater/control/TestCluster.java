@@ -22,7 +22,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -208,18 +207,6 @@ final class TestCluster implements AutoCloseable {
         } catch (IOException | UncheckedIOException _) {
             return false;
         }
-    }
-
-    /** Each voter's term and vote, which only an election changes. */
-    List<String> ballots() throws IOException {
-        List<String> ballots = new ArrayList<>();
-        for (String id : VOTERS) {
-            try (Stream<Path> groups = Files.list(root.resolve(id).resolve("control"))) {
-                Path group = groups.filter(Files::isDirectory).findFirst().orElseThrow();
-                ballots.add(Files.readString(group.resolve("current/raft-meta")));
-            }
-        }
-        return ballots;
     }
 
     void wipe(String id) throws IOException {
