@@ -11,6 +11,7 @@ and a DOUBLE, a REAL or text gets 15 places. Other casts stay as they are writte
 
 **Wrong guesses.** A lambda would name the operand once, but a materialized view refuses it. The planner refuses a parameter with a word whose text is read before its cast,
 so a statement that passes one on keeps its casts to times. `EST5EDT` ends in an abbreviation.
+A first version misread `b::text::bytea`, whose text has DuckDB's spelling, and gave all of a `COLUMNS(...)` its first column's type.
 
 **What is left.** No DECIMAL holds every DOUBLE, and a product has the places of all its factors, so a statement with a product gets 9 places.
 A DOUBLE as the result would make sums inexact. Casts to `date` and `interval`, and a statement that does not bind with its marks, are left to DuckDB.

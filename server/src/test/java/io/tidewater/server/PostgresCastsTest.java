@@ -349,6 +349,21 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
+    void bytesComeBackFromTheirText() throws SQLException {
+        assertThat(run("SELECT b::text::bytea, CAST(b::varchar AS bytea), s::text::bytea"
+                        + " FROM (SELECT from_hex('013032') AS b, '\\x0102'::text AS s)"))
+                .containsExactly("\\x013032|\\x013032|\\x0102");
+    }
+
+    @Test
+    void oneCastMayStandForColumnsOfSeveralTypes() throws SQLException {
+        assertThat(run("SELECT columns(*)::numeric FROM (SELECT 1.5::float8 AS f, 1234567890123456.78 AS n)"))
+                .containsExactly("1.500000000000000|1234567890123456.780000000000000");
+        assertThat(run("SELECT columns(*)::timestamp FROM (SELECT '2027-07-05'::text AS s, DATE '2027-07-06' AS d)"))
+                .containsExactly("2027-07-05 00:00:00|2027-07-06 00:00:00");
+    }
+
+    @Test
     void aCastOfAnotherTypeIsLeftAsItIs() throws SQLException {
         createMoments();
         assertThat(run("EXPLAIN SELECT ts::time, tz::timestamp FROM moments"))

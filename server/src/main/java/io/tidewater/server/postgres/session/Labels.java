@@ -34,7 +34,7 @@ final class Labels {
                 Lexeme lexeme = lexemes.get(at);
                 depth += Stream.of("(", "[", "{").anyMatch(lexeme::is) ? 1 : 0;
                 depth -= Stream.of(")", "]", "}").anyMatch(lexeme::is) ? 1 : 0;
-                first = depth == 0 && lexeme.is("select") ? at + 1 : first;
+                first = depth == 0 && (lexeme.is("select") || (at == first && lexeme.is("distinct"))) ? at + 1 : first;
             }
         }
         return items;

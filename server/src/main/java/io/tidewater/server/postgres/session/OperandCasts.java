@@ -109,7 +109,10 @@ final class OperandCasts {
         if (found.isEmpty()) {
             return statement;
         }
-        found.get().forEach(met -> types.put(casts.get(met.index()), met.types().getFirst()));
+        // COLUMNS can make one cast of several types.
+        found.get().stream()
+                .filter(met -> met.types().size() == 1)
+                .forEach(met -> types.put(casts.get(met.index()), met.types().getFirst()));
         boolean leavesTimes = passesOnAWordedParameter();
         return statement.withSql(with(cast -> {
             String type = types.getOrDefault(cast, "");
@@ -198,12 +201,15 @@ final class OperandCasts {
             return null;
         }
         int link = is(at - 1, ".") && is(at - 2, "pg_catalog") ? at - 3 : at - 1;
+        // The text of bytes has DuckDB's spelling, so what it is made of decides.
+        int last =
+                target == Target.BYTES && is(link - 2, "::") && is(link - 1, "text", "varchar") ? link - 3 : link - 1;
         if (is(link, "as") && is(end, ")")) {
             int open = Casts.opening(lexemes, end, "(", ")");
-            return is(open - 1, "cast") && open + 1 < link ? new Cast(open + 1, link - 1, at, target) : null;
+            return is(open - 1, "cast") && open < last ? new Cast(open + 1, last, at, target) : null;
         }
         int first = is(link, "::") ? Casts.operandBefore(lexemes, link) : -1;
-        return first < 0 || first >= link ? null : new Cast(first, link - 1, at, target);
+        return first < 0 || first > last ? null : new Cast(first, last, at, target);
     }
 
     /** {@link Casts} and {@link UntypedValues} have seen to those, but not to a number that was first cast to another type. */
