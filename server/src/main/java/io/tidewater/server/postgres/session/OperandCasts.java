@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,8 +42,6 @@ final class OperandCasts {
             + " THEN from_hex(substr(%1$s, 3)) ELSE %1$s::BLOB END";
 
     private static final int PLACES = 15;
-    /** A product has the places of all its factors, among 38 digits. */
-    private static final int PLACES_OF_A_FACTOR = 9;
 
     private enum Target {
         NUMERIC,
@@ -66,18 +65,19 @@ final class OperandCasts {
     /** Each comes after those in its operand. */
     private final List<Cast> casts = new ArrayList<>();
 
-    private final int places;
-
     private OperandCasts(Unrolled statement) {
         this.statement = statement;
         lexemes = Lexer.all(statement.sql());
+        // A product has the places of all its factors, among 38 digits, and any reader of a view may multiply its
+        // columns.
+        boolean mayOverflow =
+                is(0, "create") || IntStream.range(0, lexemes.size()).anyMatch(this::multiplies);
         for (int at = 0; at < lexemes.size(); at++) {
             Cast cast = castTo(at);
-            if (cast != null && !isOfConstant(cast)) {
+            if (cast != null && !isOfConstant(cast) && !(mayOverflow && cast.target() == Target.NUMERIC)) {
                 casts.add(cast);
             }
         }
-        places = IntStream.range(0, lexemes.size()).anyMatch(this::multiplies) ? PLACES_OF_A_FACTOR : PLACES;
     }
 
     static Unrolled convert(Unrolled statement, UntypedValues.Finder finder) {
@@ -110,9 +110,14 @@ final class OperandCasts {
             return statement;
         }
         // COLUMNS can make one cast of several types.
-        found.get().stream()
-                .filter(met -> met.types().size() == 1)
-                .forEach(met -> types.put(casts.get(met.index()), met.types().getFirst()));
+        for (MetType met : found.get()) {
+            types.put(
+                    casts.get(met.index()),
+                    met.types().size() == 1 ? met.types().getFirst() : "");
+        }
+        if (!addTwins(types)) {
+            return statement;
+        }
         boolean leavesTimes = passesOnAWordedParameter();
         return statement.withSql(with(cast -> {
             String type = types.getOrDefault(cast, "");
@@ -125,6 +130,33 @@ final class OperandCasts {
                             : null;
             };
         }));
+    }
+
+    /**
+     * DuckDB binds equal keys and aggregates once, however their columns are spelled, and they must stay equal. False if a type stays
+     * unknown, unless a parameter's NULL explains that.
+     */
+    private boolean addTwins(Map<Cast, String> types) {
+        Map<List<String>, Set<String>> byWords = new HashMap<>();
+        types.forEach((cast, type) ->
+                byWords.computeIfAbsent(wordsOf(cast), _ -> new HashSet<>()).add(type));
+        for (Cast cast : casts) {
+            Set<String> ofTwins = byWords.getOrDefault(wordsOf(cast), Set.of());
+            if (ofTwins.size() == 1) {
+                types.putIfAbsent(cast, ofTwins.iterator().next());
+            } else if (!types.containsKey(cast) && !(ofTwins.isEmpty() && hasParameter(cast))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Its operand's, without qualifiers, parentheses and case. */
+    private List<String> wordsOf(Cast cast) {
+        return IntStream.rangeClosed(cast.first(), cast.last())
+                .filter(at -> !is(at, "(", ")", ".") && !is(at + 1, "."))
+                .mapToObj(at -> Identifiers.fold(lexemes.get(at).value()))
+                .toList();
     }
 
     private static Change copying(UnaryOperator<String> sql) {
@@ -153,19 +185,19 @@ final class OperandCasts {
     private @Nullable Change toNumeric(Cast cast, String type) {
         if (type.equals("DOUBLE")) {
             String format = Casts.formatOfDouble(written(cast.first(), cast.last()));
-            return new Change(operand -> "printf('%s', %s)".formatted(format, operand), decimal(places));
+            return new Change(operand -> "printf('%s', %s)".formatted(format, operand), decimal(PLACES));
         }
         if (type.equals("REAL")) {
-            return new Change(copying(Casts::textOfReal).operand(), decimal(places));
+            return new Change(copying(Casts::textOfReal).operand(), decimal(PLACES));
         }
         Matcher decimal = DECIMAL.matcher(type);
         int scale = decimal.matches() ? Integer.parseInt(decimal.group(1)) : 0;
         // A parameter's value brings its own places, and so may the cast that a column comes from.
-        boolean mayHaveMore = operandOf(cast).anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)
+        boolean mayHaveMore = hasParameter(cast)
                 || (scale > Casts.BARE_SCALE
                         && casts.stream().anyMatch(other -> !other.equals(cast) && other.target() == Target.NUMERIC));
         if (mayHaveMore || List.of("TEXT", "JSON", "").contains(type)) {
-            return new Change(UnaryOperator.identity(), decimal(Math.max(scale, places)));
+            return new Change(UnaryOperator.identity(), decimal(Math.max(scale, PLACES)));
         }
         return scale > Casts.BARE_SCALE ? new Change(UnaryOperator.identity(), decimal(scale)) : null;
     }
@@ -230,20 +262,13 @@ final class OperandCasts {
         return !is(at, "+", "-") || is(at - 1, "(");
     }
 
-    /** A factor that is written as a number adds few places. */
     private boolean multiplies(int at) {
-        return is(at, "*")
-                && !is(at - 1, "(", ",", ".", "select", "distinct")
-                && !isNumber(at + 1)
-                && (!isNumber(at - 1) || is(at - 2, "*", "."));
+        return is(at, "multiply") || (is(at, "*") && !is(at - 1, "(", ",", ".", "select", "distinct"));
     }
 
-    private boolean isNumber(int at) {
-        return at >= 0 && at < lexemes.size() && lexemes.get(at).kind() == Lexeme.Kind.NUMBER;
-    }
-
-    private Stream<Lexeme> operandOf(Cast cast) {
-        return lexemes.subList(cast.first(), cast.last() + 1).stream();
+    private boolean hasParameter(Cast cast) {
+        return lexemes.subList(cast.first(), cast.last() + 1).stream()
+                .anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER);
     }
 
     private String with(Function<Cast, @Nullable Change> changes) {
