@@ -1,4 +1,4 @@
-# Moving the voters off a dead endpoint stopped writes
+# Moving the voters off a dead endpoint stops writes
 
 **Found by** an independent tester (a model), on the fix for rehearsals on copies.
 
@@ -6,14 +6,11 @@
 
 **Cause.** Since [that fix](a-rehearsal-on-a-copy-leaked-into-the-cluster.md), nodes talk only if they share an address of the store. The voters drop the old one, and the others cannot prove the new one.
 
-**Fix.** No store can tell such a move from a rehearsal, but the voters' folders can. `membership` keeps the folder's device and inode, and a voter that starts in that very folder with another address says which one it has left.
-A running node whose store is down then greets with the new address too. It commits nothing until it has a proof, and starts afresh if its store returns and is another.
+**Still open.** One fix was built, and undone. No store can tell such a move from a rehearsal, so it asked the voters' folders: `membership` kept the folder's device and inode,
+and a running node whose store was down followed voters that had changed the address in their own folders. It committed nothing meanwhile, which guards the store but not the nodes' logs and state.
+A tester then showed that [a rehearsal's node followed the real voters](a-rehearsals-node-followed-the-real-voters.md), and [real nodes a rehearsal's](real-nodes-followed-a-rehearsal.md).
+Both are worse than this bug, which loses nothing and ends when the nodes are restarted with the new endpoint.
 
-Letting the voters keep their old address was rejected: a rehearsal's would keep it too. The inode alone would not do either, since a rolled-back snapshot has the rehearsal's.
+Letting the voters keep their old address was rejected: a rehearsal's would keep it too.
 
-A rehearsal in the voters' own folders, or in clones of their whole disks, passes for a move, if real nodes run on beside it while their store is down. A node follows no voter whose device has a new number, or that has restarted again before the node asked.
-It then waits for its own restart, as before.
-
-**Cost.** One more field in `membership` and in a voter's answer. Such a node asks the voters up to four times a second.
-
-**Test.** In `StoreProofTest`, `aNodeThatKeepsADeadEndpointFollowsTheVotersButCommitsOnlyOnceItIsBack`, and the two of nodes that follow no voters.
+**Test.** `StoreProofTest.expectedFailureOfANodeThatKeepsADeadEndpointWhichTheVotersHaveLeft`.

@@ -105,7 +105,7 @@ class StoreProofTest extends ClusterFixture {
     }
 
     @Test
-    void aNodeThatKeepsADeadEndpointFollowsTheVotersButCommitsOnlyOnceItIsBack() {
+    void expectedFailureOfANodeThatKeepsADeadEndpointWhichTheVotersHaveLeft() {
         startWithSureNode();
         nodes.kill(VOTERS);
         nodes.cutFromStore.add("n4");
@@ -114,11 +114,37 @@ class StoreProofTest extends ClusterFixture {
         nodes.start(VOTERS);
         nodes.create(Tables.table(12, "notes", 3));
 
-        await("n4 hears of it", () -> nodes.cluster("n4").state().tables().containsKey(12L));
+        await("it doubts", nodes.cluster("n4")::doubtsStore);
+        await("it has no lease", () -> !nodes.cluster("n4").holdsLease());
+        assertThat(nodes.cluster("n4").state().tables()).doesNotContainKey(12L);
+    }
+
+    /** As with cloned disks, or under a snapshot that is rolled back later. */
+    @Test
+    void aNodeWhoseStoreIsDownFollowsNoRehearsalInTheVotersOwnFolders() {
+        startWithSureNode();
+        nodes.kill(VOTERS);
+        nodes.cutFromStore.add("n4");
+
+        moveVotersTo(new MemoryObjectStore());
+
+        assertDoesNotFollow();
+    }
+
+    @Test
+    void aNodeInACopiedFolderFollowsNoVotersThatHaveLeftItsStore() throws IOException {
+        startWithSureNode();
+        nodes.kill("n4");
+        nodes.saveDisk("n4");
+        nodes.putBackDisk("n4");
+        startSureNode();
         await("it serves", nodes.cluster("n4")::holdsLease);
-        assertThat(nodes.cluster("n4").doubtsStore()).isTrue();
-        nodes.cutFromStore.remove("n4");
-        await("it is sure", () -> !nodes.cluster("n4").doubtsStore());
+        nodes.kill(VOTERS);
+        nodes.cutFromStore.add("n4");
+
+        moveVotersTo(new MemoryObjectStore());
+
+        assertDoesNotFollow();
     }
 
     @Test

@@ -51,7 +51,6 @@ public final class Joining implements AutoCloseable {
     private final MembershipFile file;
     private final String address;
     private final long folderId;
-    private final @Nullable String folderKey;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
@@ -93,7 +92,6 @@ public final class Joining implements AutoCloseable {
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
         this.folderId = isNew() ? context.runId() : kept.folderId();
-        this.folderKey = file.folderKey();
         this.voters = voters;
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
@@ -102,7 +100,6 @@ public final class Joining implements AutoCloseable {
                 peers,
                 voters,
                 hasProof() ? Objects.requireNonNullElse(kept.aliases(), Map.of()) : Map.of(),
-                !hasProof() && folderKey != null && folderKey.equals(kept.folderKey()) ? kept.storeAddress() : null,
                 () -> proved.isDone() && !proved.isCancelled());
     }
 
@@ -172,7 +169,7 @@ public final class Joining implements AutoCloseable {
             doubts.release();
         }
         MembershipFile.Content content =
-                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address, folderKey);
+                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address);
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;
@@ -232,9 +229,6 @@ public final class Joining implements AutoCloseable {
         try {
             if (!proof.stillHolds()) {
                 contradicted = true;
-                if (store.isKnownDown()) {
-                    proof.followMovedVoters();
-                }
                 proof.require();
             }
             contradicted = false;

@@ -40,14 +40,8 @@ final class StoreProof {
      *
      * @param receipt the nonce of what it has written there since, or {@link #NO_PROBE}
      * @param provedNames all the addresses that the voter knows for that store, or none while it has no proof of its own
-     * @param movedFrom the address that the voter's last run had, if that was another and it ran in this very folder
      */
-    record Sighting(
-            boolean seen,
-            long receipt,
-            String storeAddress,
-            Set<String> provedNames,
-            @Nullable String movedFrom) {}
+    record Sighting(boolean seen, long receipt, String storeAddress, Set<String> provedNames) {}
 
     private static final Method<Question, Sighting> WITNESS = Method.of(
                     120, "read a probe", Method.Lane.CONTROL, Question.class, Sighting.class)
@@ -69,13 +63,9 @@ final class StoreProof {
     private final Peers peers;
     private final List<String> voters;
     private final BooleanSupplier isProved;
-    private final @Nullable String movedFrom;
 
     /** By voter, the address under which it has been seen to have this node's store. */
     private final Map<String, String> aliases = new ConcurrentHashMap<>();
-
-    /** By voter, the address that it has moved to while this node could prove nothing. These count only in the greeting. */
-    private final Map<String, String> followed = new ConcurrentHashMap<>();
 
     /** Kept while the node waits for voters, so that waiting costs no writes. */
     private @Nullable Long probe;
@@ -85,14 +75,12 @@ final class StoreProof {
             Peers peers,
             List<String> voters,
             Map<String, String> knownAliases,
-            @Nullable String movedFrom,
             BooleanSupplier isProved) {
         aliases.putAll(knownAliases);
         this.store = store;
         this.peers = peers;
         this.voters = voters;
         this.isProved = isProved;
-        this.movedFrom = movedFrom;
         nameStore();
         peers.serve(
                 WITNESS,
@@ -106,7 +94,7 @@ final class StoreProof {
             receipt = newNonce();
             store.put(keyOf(receipt), FIRST, soon());
         }
-        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean() ? names() : Set.of(), movedFrom);
+        return new Sighting(seen, receipt, store.address(), isProved.getAsBoolean() ? names() : Set.of());
     }
 
     private boolean sees(long nonce) {
@@ -122,7 +110,7 @@ final class StoreProof {
     boolean stillHolds() {
         Poll poll = askAddresses();
         if (poll.carried()) {
-            followNone();
+            nameStore();
         } else if (!isMost(poll.sightings().size()) && !hasStranger(poll)) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "most voters must be up" + poll.trouble());
         }
@@ -133,24 +121,6 @@ final class StoreProof {
     boolean isChallenged() {
         Poll poll = askAddresses();
         return !poll.carried() && hasStranger(poll);
-    }
-
-    /**
-     * For a node that can make no proof, since its store is down. Until it has one, it talks to voters that have gone on from
-     * that store in their own folders. Those are its cluster, whatever their store. A rehearsal runs in copies of the folders.
-     */
-    void followMovedVoters() {
-        askAddresses().sightings().forEach((voter, sighting) -> {
-            if (!sighting.provedNames().isEmpty() && names().contains(sighting.movedFrom())) {
-                followed.put(voter, sighting.storeAddress());
-                nameStore();
-            }
-        });
-    }
-
-    private void followNone() {
-        followed.clear();
-        nameStore();
     }
 
     private Poll askAddresses() {
@@ -183,9 +153,7 @@ final class StoreProof {
     }
 
     private synchronized void nameStore() {
-        Set<String> addresses = names();
-        addresses.addAll(followed.values());
-        peers.nameStore(addresses);
+        peers.nameStore(names());
     }
 
     /** Fails with UNAVAILABLE if it cannot tell yet, and with INVALID_REQUEST if the store is wrong. Repeat it after either. */
@@ -199,7 +167,7 @@ final class StoreProof {
                 poll = poll(new Question(nonce, true), 2 * REQUEST_MILLIS, this::takeReceipt);
             }
             requireCarried(poll);
-            followNone();
+            nameStore();
         } finally {
             if (isSettled) {
                 probe = null;
