@@ -309,7 +309,7 @@ class OldCopyTest {
         cluster.kill(0);
         cluster.kill(1);
         TableImages images = new TableImages(cluster.store, new Settings(Map.of()));
-        images.install(images.borrow(Tables.ID), 2);
+        images.install(images.borrow(Tables.ID), 2, () -> {});
         byte[] restored = cluster.store.bytes(POINTER);
         launchBoth();
         cluster.write(1, 7);

@@ -80,7 +80,7 @@ class OutsideReadersTest {
             images.partsOf(image, _ -> {})
                     .map(TableImages.Part::key)
                     .forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
-            new TableImages(elsewhere, settings).install(image, 2);
+            new TableImages(elsewhere, settings).install(image, 2, () -> {});
         }
         OutsideReader reader = new OutsideReader(elsewhere);
         assertThat(reader.locations(reader.current().newScan()))

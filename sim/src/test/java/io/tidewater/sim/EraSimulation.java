@@ -111,7 +111,7 @@ public final class EraSimulation {
         store = new SharedStore(scheduler, (_, _) -> {});
         backup.objects().forEach((key, bytes) -> store.put(key, bytes, soon()));
         ClusterRecord record = backup.record().restoredAt(Site.wallClock(scheduler), backup.takenAt());
-        images().install(backup.image(), record.incarnation());
+        images().install(backup.image(), record.incarnation(), new RecordStore(store)::requireNone);
         new RecordStore(store).plant(record, backup.takenAt());
         rows = backup.rows();
         for (String key : backup.objects().keySet()) {

@@ -96,7 +96,7 @@ record BackupFolder(Path root) {
 
     /** The earlier backup stays whole until this one has replaced it. */
     void commit(Index index) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
+        try (Stream<Path> paths = Files.walk(root.toRealPath())) {
             for (Path folder : paths.filter(Files::isDirectory).toList()) {
                 sync(folder);
             }

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -53,8 +54,12 @@ public final class Backups implements AutoCloseable {
     private final TableImages images;
 
     public Backups(Settings settings) {
+        this(settings, UnaryOperator.identity());
+    }
+
+    Backups(Settings settings, UnaryOperator<ObjectStore> way) {
         client = new StoreClient(settings, new Metrics());
-        store = client.store();
+        store = way.apply(client.store());
         records = new RecordStore(store);
         images = new TableImages(store, settings);
     }
@@ -101,7 +106,7 @@ public final class Backups implements AutoCloseable {
         requireAgreement(folder, index);
         Instant takenAt = Instant.parse(index.takenAt());
         ClusterRecord record = index.cluster().restoredAt(Instant.now(), takenAt);
-        index.tables().forEach(table -> images.install(table, record.incarnation()));
+        index.tables().forEach(table -> images.install(table, record.incarnation(), records::requireNone));
         store.put(ORIGIN_KEY, index.takenAt().getBytes(UTF_8), Deadline.afterMillis(LIST_MILLIS));
         records.plant(record, takenAt);
         return summarize(index, index.checksums().size());

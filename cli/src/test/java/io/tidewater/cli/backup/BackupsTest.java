@@ -20,9 +20,11 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -30,7 +32,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +106,39 @@ class BackupsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"putFile", "putIf"})
+    void aRestoreThatStallsUntilAnotherHasEndedLeavesItsPointers(String stalledCall) throws IOException {
+        long tableId = new BackupFolder(folder)
+                .index()
+                .orElseThrow()
+                .tables()
+                .getFirst()
+                .tableId();
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            Supplier<Pointer> pointer = () -> new TableStore(client.store())
+                    .requireHead(tableId, Deadline.afterMillis(60_000))
+                    .pointer();
+            FutureTask<Pointer> rerun = new FutureTask<>(() -> {
+                restore("first");
+                return pointer.get();
+            });
+            UnaryOperator<ObjectStore> stalling = real -> (ObjectStore) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                        if (method.getName().equals(stalledCall)) {
+                            rerun.run();
+                        }
+                        return method.invoke(real, arguments);
+                    });
+
+            try (Backups stalled = new Backups(settings("first"), stalling)) {
+                assertThatThrownBy(() -> stalled.restore(folder)).hasMessageContaining("A cluster has started");
+            }
+
+            assertThat(pointer.get()).isEqualTo(rerun.resultNow());
+        }
+    }
+
     @Test
     void anotherClustersBackupIsNotReplaced() throws IOException {
         restore("first");
@@ -131,7 +169,7 @@ class BackupsTest {
             client.store()
                     .put(Keys.root(table.id(), new CommitId(1, 1)), empty.toBytes(), Deadline.afterMillis(60_000));
             new TableImages(client.store(), settings("first"))
-                    .install(new TableImages.Image(table.id(), Pointer.to(new CommitId(1, 1), 1, 0, "")), 1);
+                    .install(new TableImages.Image(table.id(), Pointer.to(new CommitId(1, 1), 1, 0, "")), 1, () -> {});
         }
 
         assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table " + table.name());

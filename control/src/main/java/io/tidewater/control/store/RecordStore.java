@@ -56,9 +56,20 @@ public final class RecordStore {
     public void plant(ClusterRecord record, Instant backedUpAt) {
         ClusterRecord orphan = record.planted(new SecureRandom().nextLong(1, Long.MAX_VALUE), backedUpAt);
         if (!replace(new Stored(ClusterRecord.NONE, null), orphan).record().equals(orphan)) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
+            throw startedMeanwhile();
         }
+    }
+
+    /** For a restore that has found the store unused, and may have stalled since. */
+    public void requireNone() {
+        if (find().isPresent()) {
+            throw startedMeanwhile();
+        }
+    }
+
+    private TidewaterException startedMeanwhile() {
+        return new TidewaterException(
+                ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
     }
 
     /** Whether any table has objects here. */

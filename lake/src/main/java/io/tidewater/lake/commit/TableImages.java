@@ -121,12 +121,13 @@ public final class TableImages {
     }
 
     /**
-     * The version's objects must be in this store already, and no cluster may be using it. Iceberg names files by their whole
+     * The version's objects must be in this store already. Iceberg names files by their whole
      * location, so the metadata is written again, and under new names, since a name stands for one content everywhere.
      *
      * @param incarnation above that of any node which may still run on this store, and not above the restored cluster's
+     * @param requireNoCluster runs between each read of the pointer and its swap, so no pointer that a cluster has moved is replaced
      */
-    public void install(Image image, long incarnation) {
+    public void install(Image image, long incarnation, Runnable requireNoCluster) {
         long tableId = image.tableId();
         Root root = store.root(tableId, image.pointer().commit(), soon());
         CommitId commit =
@@ -139,6 +140,7 @@ public final class TableImages {
         // An unconditional PUT could land late, after a cluster has moved the pointer on.
         TableStore.Head head = store.head(tableId, soon()).orElse(null);
         while (head == null || !head.pointer().equals(next)) {
+            requireNoCluster.run();
             head = store.swap(tableId, head, next, soon());
         }
     }
