@@ -54,5 +54,18 @@ A later timing had a quieter host:
 
 No answer was wrong or unchecked, and only 0.3.0's first run missed a limit.
 
-So a durable acknowledgment takes about 0.2 s longer, and the burst 5% to 12% more CPU for a row at the median. It missed its limit for write-to-answer in eight of fifteen runs, against three of fifteen. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
+The last came after commits had begun to ask the voters:
+
+| Measure, in the order of the runs | 0.3.0 | `782cb105` |
+|---|---|---|
+| Seconds that the cores waited for the host | 31, 47, 10 | 25, 7, 36 |
+| `halyard`, thousands of rows for each server CPU-second | 150, 171, 181 | 162, 181, 149 |
+| Its durable ack p50, ms | 504, 483, 470 | 752, 783, 796 |
+| `halyard-burst`, thousands of rows for each server CPU-second | 404, 370, 423 | 370, 394, 366 |
+| Its write-to-answer p99, ms | 63, 454, 61 | 68, 81, 175 |
+| Its durable ack p99, ms | 904, 1,086, 825 | 1,378, 1,219, 1,948 |
+
+No answer was wrong or unchecked. 0.3.0's first run also missed write-to-answer in `halyard`.
+
+So a durable acknowledgment takes about 0.3 s longer, and the burst 5% to 12% more CPU for a row at the median. It missed its limit for write-to-answer in nine of eighteen runs, against four of eighteen. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
 is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.

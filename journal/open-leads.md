@@ -6,18 +6,21 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 |---|---|---|
 | Store | A way to the store that leads to an up-to-date copy for just a commit's PUT, and back before its last look, goes unnoticed. A deletion that is under way still lands too | Reading |
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
-| Store | A rehearsal on whole-disk clones of the voters passes for a move, to real nodes that run on beside it while their store is down. A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
+| Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
+| Store | Two of three voters on one copy outvote the nodes on the right store. A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
+| Backups | `restore` takes no lock on its folder, so a `backup` can delete files under it. One that is killed just after its last step is complete, but its rerun says that the store is in use | Reading |
 | Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a cut with only the copy's rows can be read under the other's columns | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |
 | Store | A restore does not hear a running survivor that knows none of the new voters' addresses for the store and cannot prove it anew. It goes ahead as if that node were stopped | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
-| Log | A leader that has not heard of a replacement still counts the replaced process, if that has its address | Reading |
+| Log | A leader that has not heard of a replacement, and has never heard the successor, still counts the replaced process if that has its address. So might a follower | Reading |
 | Store | Two stores that replicate to each other within one request's time pass for one | Reading |
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Refusals | On the PostgreSQL port asyncpg cannot prepare `ts - $1 > interval ...`, and is told text for `f * $1` | Seen |
 | Values | On the PostgreSQL port `PIVOT (... FOR t IN ('22:00'))` on a TIME matches nothing without a cast. It was not compared with plain DuckDB | Seen |
-| Values | There, casts of columns to times keep DuckDB's meaning in a statement that passes a parameter with a word such as PM on as text, and for an operand of over 4,000 characters | Reading |
+| Values | There, casts of columns to times keep DuckDB's meaning in a statement that passes a parameter with a word such as PM on as text, for an operand of over 4,000 characters, and for a type that is quoted or follows a comment. `decode('0102', 'hex')` gives the text's own bytes, and a BIGINT of 1e15 fails as a bare `numeric` | Seen |
+| Cuts | A read whose `at` is an epoch before its `since` in one partition, with no row between them, is answered. An independent checker flagged that as a cut before a token | Seen once |
 | Values | A parameter over HTTP with an exponent is a DECIMAL, where its literal is a DOUBLE, so a list or `UNION` cuts 1.2345678901234e-20 beside 1e15. Arrow takes `True` for 1.0 in a frame's column that begins with a float | Seen once each |
 | Lake | pyiceberg's filters on a widened column gave wrong rows for literals that the old type cannot hold. It may be pyiceberg's fault | Seen in 5 of 21 tables |
 | Retention | A table whose only floors are from 0.3.0 is read without them while its catalog cannot be read | Reading |
@@ -26,7 +29,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
 | Controller | Voters keep an old address of the store as an alias for good | Reading |
 | Links | A relayed merge waits out its whole time if the relay's link goes silent after the direct one was mended. The Java client throws for a member that an earlier release registered under a bad name | Reading |
-| Controller | A restore's wait starts again if the leader that began it dies, is silent for 3 s, or had begun to move pointers. While the second of three voters restarts off a dead endpoint, leases can lapse | Reading; seen |
+| Controller | A restore's wait starts again if the leader that began it dies, is silent for 3 s, or had begun to move pointers. Going back from a replacement that was registered at an unreachable address takes `declare-gone` | Reading |
 | Refusals | On the PostgreSQL port an INSERT of a value that needs a type waits for the SQL process | Seen |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
