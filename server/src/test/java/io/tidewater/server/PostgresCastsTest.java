@@ -407,6 +407,20 @@ class PostgresCastsTest extends PostgresFixture {
                 .containsExactly("1");
     }
 
+    /** Each holds in PostgreSQL. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "round(cost::numeric, 2) = 81481.88 AND cost::numeric = 81481.875",
+                "(cents * 100)::numeric = 435",
+                "(extract(epoch FROM ts) * 1000)::numeric = 1814781600123.456"
+            })
+    void aProductKeepsThreePlacesInABareNumeric(String condition) throws SQLException {
+        assertThat(run("SELECT count(*) FROM (SELECT 4.35::float8 AS cents, 54321.25::real * 1.5 AS cost,"
+                        + " TIMESTAMP '2027-07-05 10:00:00.123456' AS ts) t WHERE " + condition))
+                .containsExactly("1");
+    }
+
     /** A known issue: more places would overflow in a product. PostgreSQL gives 2.46912, 1.23456 and all five digits. */
     @Test
     void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
