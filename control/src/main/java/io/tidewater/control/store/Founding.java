@@ -39,9 +39,13 @@ final class Founding {
     private final long nonce;
     private final @Nullable String objection;
     private final LastRaise lastRaise;
+    private final LastRaise.Voters others;
 
     /** When the last lease ends, if the record's incarnation has been given up before it started. */
-    private final OptionalLong leasesEndMillis;
+    private OptionalLong leasesEndMillis = OptionalLong.empty();
+
+    /** The voters that were present when that was last asked for. */
+    private Map<String, String> askedAmong = Map.of();
 
     private RecordStore.Stored held;
     private boolean claimed;
@@ -65,9 +69,8 @@ final class Founding {
         this.nonce = nonce;
         this.objection = objection == null ? objectionToRecord() : objection;
         this.lastRaise = around.lastRaise();
-        OptionalLong rest =
-                found.claim() == 0 ? OptionalLong.empty() : around.others().askToGiveUp(LastRaise.Id.of(found));
-        this.leasesEndMillis = rest.isEmpty() ? rest : OptionalLong.of(clockMillis.getAsLong() + rest.getAsLong());
+        this.others = around.others();
+        askForPromise();
         this.dueMillis = clockMillis.getAsLong() + times.checkMillis();
     }
 
@@ -97,6 +100,10 @@ final class Founding {
         }
         boolean restoring = found.incarnation() != 0;
         Map<String, String> places = leader.places();
+        if (!places.equals(askedAmong)) {
+            askedAmong = places;
+            askForPromise();
+        }
         String doubt = objection != null || claimed ? objection : lackOfProof(places);
         if (restoring && doubt == null && !claimed && leasesEndMillis.isEmpty()) {
             claimed = write(found.withClaim(nonce), times.claimMillis());
@@ -128,6 +135,13 @@ final class Founding {
         return erased ? Status.CONTESTED : Status.OVERTAKEN;
     }
 
+    private void askForPromise() {
+        if (found.claim() != 0 && !claimed && leasesEndMillis.isEmpty()) {
+            others.askToGiveUp(LastRaise.Id.of(found))
+                    .ifPresent(rest -> leasesEndMillis = OptionalLong.of(clockMillis.getAsLong() + rest));
+        }
+    }
+
     private boolean write(ClusterRecord next, long thenWaitMillis) {
         held = records.replace(held, next);
         dueMillis = clockMillis.getAsLong() + thenWaitMillis;
@@ -153,9 +167,9 @@ final class Founding {
                 : RecordKeeper.needsOperator("the store holds a cluster whose voters are at " + found.voters());
     }
 
-    /** A first start and a backup have no voters to outlive. */
+    /** A first start and a backup have no voters to outlive. Nor has an incarnation that was given up: its writer had the proof. */
     private @Nullable String lackOfProof(Map<String, String> places) {
-        if (found.incarnation() == 0 || found.isPlanted()) {
+        if (found.incarnation() == 0 || found.isPlanted() || leasesEndMillis.isPresent()) {
             return null;
         }
         if (found.places().isEmpty() || !found.places().entrySet().containsAll(places.entrySet())) {

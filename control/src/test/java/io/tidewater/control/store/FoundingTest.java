@@ -6,6 +6,7 @@ import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ class FoundingTest {
     private final RecordStore records = new RecordStore(store);
     private final Random random = new Random(1);
     private long nowMillis;
+    private Map<String, String> places = PLACES;
 
     private final List<LastRaise> answering = new ArrayList<>();
 
@@ -69,6 +71,61 @@ class FoundingTest {
         assertThat(run(deposed, 20_000)).isEqualTo(Founding.Status.OVERTAKEN);
     }
 
+    @Test
+    void aWriterThatIsSilentAtTheElectionIsAskedAgainWhenItIsBack() {
+        run(elect(), 15_000);
+        LastRaise writer = answering.removeFirst();
+        places = Map.of();
+        Founding next = elect();
+        assertThat(run(next, 2_000)).isEqualTo(Founding.Status.WAITING);
+
+        answering.add(writer);
+        places = PLACES;
+
+        assertThat(run(next, 2_000)).isEqualTo(Founding.Status.READY);
+        assertThat(nowMillis).isGreaterThanOrEqualTo(WHOLE_MILLIS);
+    }
+
+    @Test
+    void aBackupsRestoreOnSeveralMachinesGoesOnAfterAnElection() {
+        beginToRestoreABackupOnSeveralMachines();
+
+        assertThat(run(elect(), WHOLE_MILLIS)).isEqualTo(Founding.Status.READY);
+        assertThat(nowMillis).isGreaterThanOrEqualTo(WHOLE_MILLIS);
+    }
+
+    @Test
+    void aRestoreOnSeveralMachinesNeedsAnOperatorOnceItsIncarnationMayHaveStarted() {
+        assertThat(run(beginToRestoreABackupOnSeveralMachines(), WHOLE_MILLIS)).isEqualTo(Founding.Status.READY);
+
+        assertWaitsForAnOperator();
+    }
+
+    /** A known issue: nothing else shows that the incarnation never started. */
+    @Test
+    void expectedFailureOfABackupsRestoreOnSeveralMachinesWhoseLeaderDies() {
+        beginToRestoreABackupOnSeveralMachines();
+        answering.clear();
+
+        assertWaitsForAnOperator();
+    }
+
+    /** The store vouches for no places there. */
+    private Founding beginToRestoreABackupOnSeveralMachines() {
+        places = Map.of("n1", "");
+        records.replace(records.read(), records.read().record().planted(8, Instant.now()));
+        Founding first = elect();
+        assertThat(run(first, 8_000)).isEqualTo(Founding.Status.WAITING);
+        assertThat(records.read().record().isPlanted()).isFalse();
+        return first;
+    }
+
+    private void assertWaitsForAnOperator() {
+        RecordStore.Stored before = records.read();
+        assertThat(run(elect(), 3 * WHOLE_MILLIS)).isEqualTo(Founding.Status.WAITING);
+        assertThat(records.read()).isEqualTo(before);
+    }
+
     private void assertWaitsInFull() {
         Founding next = elect();
         assertThat(run(next, WHOLE_MILLIS)).isEqualTo(Founding.Status.WAITING);
@@ -105,7 +162,7 @@ class FoundingTest {
 
     private RecordKeeper.Leader leaderOfEmptyNodes() {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
-            case "places" -> PLACES;
+            case "places" -> places;
             case "prepareFounding" -> arguments[1] == null ? ((ClusterRecord) arguments[0]).incarnation() + 1 : 0L;
             default -> throw new AssertionError(method);
         };
