@@ -91,6 +91,9 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private volatile @Nullable String storeTrouble;
     private volatile boolean ended;
 
+    /** Owned by the keeper. */
+    private boolean hasSeenOwnRecord;
+
     ControllerTerm(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
 
         this.around = around;
@@ -288,6 +291,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void notReplacedAt(long millis) {
         lookedAtMillis = millis;
+        hasSeenOwnRecord = true;
         around.thread().execute(() -> handle(current -> current.noteReplaced(false)));
     }
 
@@ -391,6 +395,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 keeping.failed(e);
                 storeTrouble = e.getMessage();
                 lookedAtMillis = beganMillis;
+                // The disks may be from before a restore. Until the store can say, another voter's word counts.
+                if (!hasSeenOwnRecord && around.voter().hearsOfLaterIncarnation()) {
+                    foundSuccessor();
+                }
                 pause(STORE_RETRY_MILLIS);
             }
         }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -32,44 +33,98 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VoterDiskTest extends ClusterFixture {
     private static final TableDefinition NOTES = Tables.table(12, "notes", 3);
+    private static final List<String> OLD = List.of("n1", "n2");
     private static final String SNAPSHOT = "snapshot.\\d+_\\d+";
 
     /** The third voter answers from the later incarnation, which the store cannot confirm. */
     @Test
     void disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen() throws IOException {
-        List<String> old = List.of("n1", "n2");
-        startWithTable();
-        nodes.kill("n3");
-        get(nodes.part("n1").declareGone("n3", soon()));
-        get(nodes.cluster("n2").refresh(soon()));
-        nodes.kill(old);
-        for (String id : old) {
-            nodes.saveDisk(id);
-        }
-        nodes.loseDisks(VOTERS);
-        nodes.start(VOTERS);
-        get(nodes.part("n3").discardLogs(soon()));
-        long restored = nodes.awaitLeaders().incarnation();
-        get(nodes.cluster("n3").refresh(soon()));
-        nodes.kill(old);
-        for (String id : old) {
-            nodes.putBackDisk(id);
-            nodes.logs.remove(id);
-        }
-        nodes.store.setDown(true);
+        long restored = putBackDisksFromBeforeARestoreInAnOutage(Map.of());
 
-        nodes.start(old);
+        nodes.start(OLD);
 
-        for (String id : old) {
+        for (String id : OLD) {
             await(
                     id + " has heard n3",
                     () -> nodes.cluster(id).holdsLease()
                             || String.valueOf(nodes.part(id).describe().votingTrouble())
                                     .contains("the object store to confirm"));
         }
-        assertThat(old).noneMatch(id -> nodes.cluster(id).holdsLease());
+        assertThat(OLD).noneMatch(id -> nodes.cluster(id).holdsLease());
         nodes.store.setDown(false);
         assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(restored);
+    }
+
+    /** Nothing that the two can reach knows of the restore, and a sound cluster must serve in just this situation. */
+    @Test
+    void expectedFailureOfDisksFromBeforeARestoreWhileTheStoreAndTheLaterVoterAreSilent() throws IOException {
+        long restored = serveFromOldDisks();
+
+        assertThat(nodes.current().incarnation()).isLessThan(restored);
+    }
+
+    @Test
+    void disksFromBeforeARestoreStopForGoodOnceTheLaterVoterStarts() throws IOException {
+        serveFromOldDisks();
+
+        nodes.start("n3");
+
+        await(
+                "both have logged it",
+                () -> OLD.stream().allMatch(id -> nodes.part(id).hasLoggedSuccessor()));
+        nodes.kill("n3");
+        await(
+                "neither serves",
+                () -> OLD.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
+        nodes.kill(OLD);
+        nodes.start(OLD);
+        nodes.awaitWaitingFor("n1", "has not been replaced (");
+        assertThat(OLD).noneMatch(id -> nodes.cluster(id).holdsLease());
+    }
+
+    @Test
+    void aRehearsalsVoterStopsNobodyInAnOutage() throws IOException {
+        putBackDisksFromBeforeARestoreInAnOutage(Map.of("n1", "a copy", "n2", "a copy", "n3", "a copy"));
+
+        nodes.start(OLD);
+
+        await("the leader has long tried the store", () -> nodes.namesFailure("The object store is down"));
+        await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
+        assertThat(OLD).noneMatch(id -> nodes.part(id).hasLoggedSuccessor());
+    }
+
+    private long serveFromOldDisks() throws IOException {
+        long restored = putBackDisksFromBeforeARestoreInAnOutage(Map.of());
+        nodes.kill("n3");
+        nodes.start(OLD);
+        await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
+        return restored;
+    }
+
+    /** Those disks have n3 as gone. It alone runs on, in the incarnation that is returned. */
+    private long putBackDisksFromBeforeARestoreInAnOutage(Map<String, String> laterStoreNames) throws IOException {
+        startWithTable();
+        nodes.kill("n3");
+        get(nodes.part("n1").declareGone("n3", soon()));
+        get(nodes.cluster("n2").refresh(soon()));
+        nodes.kill(OLD);
+        for (String id : OLD) {
+            nodes.saveDisk(id);
+        }
+        nodes.loseDisks(VOTERS);
+        nodes.storeNames.putAll(laterStoreNames);
+        nodes.start(VOTERS);
+        get(nodes.part("n3").discardLogs(soon()));
+        long restored = nodes.awaitLeaders().incarnation();
+        get(nodes.cluster("n3").refresh(soon()));
+        nodes.kill(OLD);
+        for (String id : OLD) {
+            nodes.putBackDisk(id);
+            nodes.logs.remove(id);
+            nodes.storeNames.remove(id);
+        }
+        nodes.store.setDown(true);
+        return restored;
     }
 
     /** Plain Raft lets n2 and n3 elect a leader here, and the second table is lost. The store is down, so it is no help. */

@@ -214,6 +214,13 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    /** Whether another voter's log is of a later incarnation than this one's state, if it has one. It blocks. */
+    public boolean hearsOfLaterIncarnation() {
+        Collection<Standing> others = ask(voters, STANDING, Empty.VALUE).values();
+        long own = state().incarnation();
+        return own != 0 && others.stream().anyMatch(other -> other.incarnation() > own);
+    }
+
     /** Completes with whether the change is known to have been applied. */
     public CompletableFuture<Boolean> propose(byte[] change) {
         RaftMember current = member;
