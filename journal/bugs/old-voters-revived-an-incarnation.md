@@ -9,6 +9,14 @@ Without the declaration they waited, but said that they waited for an answer.
 
 **Fix.** A voter that gives such an answer is waited for, whatever the old log says of it. The node says that it waits for the store. An operator can still declare that voter gone.
 
-**What is left.** If that voter is really silent too, nothing tells the two of the restore until the store is back.
+**A second fix.** Another tester (a model) started the third voter 3 s after the other two. They had stopped waiting by then, and never asked again: they denied a table with durable rows, and acknowledged `replicated` rows that were later lost.
+Now a leader that has not read its own record in its term asks the other voters each time that the store fails it. An answer from a later incarnation [stops the cluster](old-nodes-acknowledge-after-a-restore.md) as a later record does, through restarts too.
+A registration was rejected as the signal: in an outage only a node with partition logs names its incarnation there. Another cluster gives no answer, and nor does a rehearsal whose store has another address.
 
-**Test.** `VoterDiskTest.disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen` fails without the fix.
+**Cost.** A voter that has gone on in a copy of the store under the very same address stops a sound cluster that elects a leader in an outage, until the store is back.
+
+**Still open.** The two serve until they hear the third, and for the rest of their 10 s leases. While it and the store are silent, their disks and all that they can hear are the same as in a sound cluster
+that has lost a voter and restarts in an outage. Only refusing that restart would stop them, and it is promised to work.
+
+**Test.** In `VoterDiskTest`, `disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen` and `disksFromBeforeARestoreStopForGoodOnceTheLaterVoterStarts` each fail without their fix. `aRehearsalsVoterStopsNobodyInAnOutage` guards the other side, and
+`expectedFailureOfDisksFromBeforeARestoreWhileTheStoreAndTheLaterVoterAreSilent` shows what is open.
