@@ -2,6 +2,7 @@ package io.tidewater.core;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,18 @@ public record Deadline(long nanos) {
     /** Blocks for a result. Every failure is a {@link TidewaterException}. */
     public <T> T await(CompletableFuture<T> future) {
         return await(future, this);
+    }
+
+    /** Blocks for a permit. Its {@code TIMEOUT} says "Time ran out while", and then what the caller gives. */
+    public void acquire(Semaphore permits, String waitedFor) {
+        try {
+            if (!permits.tryAcquire(remainingMillis(), TimeUnit.MILLISECONDS)) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while " + waitedFor);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TidewaterException.from(e);
+        }
     }
 
     /** Like {@link #await}, for a future that has its own timeout. A virtual thread then needs no timer. */

@@ -8,6 +8,7 @@ import io.tidewater.derived.read.RawRows;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.search.IndexReads;
 import io.tidewater.derived.view.ViewKind;
+import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.node.MemoryPool;
@@ -31,11 +32,12 @@ final class DerivedPart implements AutoCloseable {
         this.engine = parts.engine();
         this.raw = new RawRows(parts);
         MemoryPool memory = parts.node().memory();
+        ViewLayouts layouts = new ViewLayouts(parts.engine(), compiler);
         this.stages = new StageService(
                 parts,
                 table -> Stream.concat(
                                 table.views().stream()
-                                        .map(view -> ViewKind.bind(table, view, parts.engine(), compiler, memory)),
+                                        .map(view -> ViewKind.bind(table, view, parts.engine(), layouts, memory)),
                                 table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine(), memory)))
                         .toList());
     }

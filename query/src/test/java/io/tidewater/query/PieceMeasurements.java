@@ -11,6 +11,7 @@ import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.Slabs;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.view.ViewKind;
+import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.scan.engine.Input;
@@ -57,7 +58,7 @@ public final class PieceMeasurements {
                             run.table,
                             Readings.PER_MINUTE,
                             engine,
-                            new ViewCompiler(engine),
+                            new ViewLayouts(engine, new ViewCompiler(engine)),
                             node.context().memory())
                     .kind();
             run.print("late rows", view, () -> run.readings(17, 5_000, 14 * 96, 15 * MINUTE_MICROS, 650));

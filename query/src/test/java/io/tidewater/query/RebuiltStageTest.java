@@ -9,6 +9,7 @@ import io.tidewater.derived.StageService;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.view.ViewKind;
+import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.spi.cluster.Member;
@@ -91,7 +92,11 @@ class RebuiltStageTest {
                 }
                 ViewDefinition view = definition.views().get(index);
                 return ViewKind.bind(
-                        definition, view, parts.engine(), compiler, parts.node().memory());
+                        definition,
+                        view,
+                        parts.engine(),
+                        new ViewLayouts(parts.engine(), compiler),
+                        parts.node().memory());
             }
 
             @Override

@@ -2,9 +2,7 @@ package io.tidewater.derived.read;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.Neighbours;
@@ -17,7 +15,6 @@ import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -71,7 +68,7 @@ public final class RawRows {
             return compute(work, cut, ranges, !areWithin(ranges, maxRows / FREE_DIVISOR), deadline);
         }
         Semaphore turn = turns.get(Math.floorMod(Long.hashCode(stageId), TURNS));
-        await(turn, deadline);
+        deadline.acquire(turn, "a view or index was far behind");
         try {
             return readAhead(compute(work, cut, ranges, true, deadline));
         } finally {
@@ -81,17 +78,6 @@ public final class RawRows {
 
     private static boolean areWithin(PositionRanges ranges, long maxRows) {
         return HotTail.atMost(ranges, maxRows).size() == ranges.size();
-    }
-
-    private static void await(Semaphore turn, Deadline deadline) {
-        try {
-            if (!turn.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
-                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw TidewaterException.from(e);
-        }
     }
 
     /** It usually reads to the end, so that a slow reader does not keep the turn. */

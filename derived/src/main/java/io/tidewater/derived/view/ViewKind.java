@@ -26,7 +26,6 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
-import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Select;
@@ -62,24 +61,24 @@ public final class ViewKind implements PieceKind {
 
     private final Engine engine;
     private final MemoryPool memory;
-    private final ViewCompiler compiler;
+    private final ViewLayouts layouts;
     private final TableDefinition table;
     private final ViewDefinition view;
     private volatile @Nullable Compiled compiled;
 
-    ViewKind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler, MemoryPool memory) {
+    ViewKind(TableDefinition table, ViewDefinition view, Engine engine, ViewLayouts layouts, MemoryPool memory) {
         this.engine = engine;
         this.memory = memory;
-        this.compiler = compiler;
+        this.layouts = layouts;
         this.table = table;
         this.view = view;
     }
 
     /** It does not block: the view is compiled when it is first used. */
     public static Binding bind(
-            TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler, MemoryPool memory) {
+            TableDefinition table, ViewDefinition view, Engine engine, ViewLayouts layouts, MemoryPool memory) {
         return new Binding(
-                view.id(), storageId(view), view.stageName(), new ViewKind(table, view, engine, compiler, memory));
+                view.id(), storageId(view), view.stageName(), new ViewKind(table, view, engine, layouts, memory));
     }
 
     /** The layout depends on how rows expire, so each has pieces of its own. */
@@ -95,7 +94,7 @@ public final class ViewKind implements PieceKind {
         Compiled known = compiled;
         if (known == null) {
             Deadline deadline = Deadline.afterMillis(COMPILE_MILLIS);
-            ViewLayout layout = new ViewLayouts(engine, compiler).of(table, view, deadline);
+            ViewLayout layout = layouts.of(table, view, deadline);
             ViewPlan plan = layout.stored();
             known = new Compiled(
                     layout,

@@ -24,30 +24,44 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out a view's {@link ViewLayout}. Calls block.
+ * Works out a view's {@link ViewLayout}. A node has one. Any thread may call, and calls block.
  *
  * <p>A partial aggregate cannot give up some of its rows. So where rows expire, each partial must stay within a short
  * bucket of time: buckets after a retention floor are read from pieces, and only the one across it from raw rows.
  */
-final class ViewLayouts {
+public final class ViewLayouts {
+    /** Each takes one of the engine's statements, and its thread. A node that starts has all its views to compile. */
+    static final int MAX_AT_ONCE = 4;
+
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
     private final Engine engine;
     private final ViewCompiler compiler;
     private final Parser parser;
+    private final Semaphore turns = new Semaphore(MAX_AT_ONCE, true);
 
-    ViewLayouts(Engine engine, ViewCompiler compiler) {
+    public ViewLayouts(Engine engine, ViewCompiler compiler) {
         this.engine = engine;
         this.compiler = compiler;
         this.parser = new Parser(engine);
     }
 
     ViewLayout of(TableDefinition table, ViewDefinition view, Deadline deadline) {
+        deadline.acquire(turns, "other views were compiled");
+        try {
+            return workOut(table, view, deadline);
+        } finally {
+            turns.release();
+        }
+    }
+
+    private ViewLayout workOut(TableDefinition table, ViewDefinition view, Deadline deadline) {
         ViewPlan plan = compiler.compile(table, view, deadline);
         ViewLayout own = new ViewLayout(plan, plan.partialColumns(), finestTimeKey(table, plan, deadline));
         ChronoUnit bucket = ViewDefinition.expiryBucket(table.retentionMillis());

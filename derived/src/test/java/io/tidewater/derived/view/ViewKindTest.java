@@ -220,7 +220,7 @@ class ViewKindTest {
         ViewDefinition view = new ViewDefinition(1, "v", sql, 1);
         List<Schema> schemas = List.of(new Schema(1, first, 12), new Schema(2, COLUMNS, 12));
         table = new TableDefinition(1, "t", 1, 1, schemas, 3, 0, 0, List.of(view), List.of());
-        kind = new ViewKind(table, view, engine, new ViewCompiler(engine), memory);
+        kind = new ViewKind(table, view, engine, new ViewLayouts(engine, new ViewCompiler(engine)), memory);
 
         List<HotBatch> rows = List.of(randomRows(500, 0, 500));
         try (Piece piece = build(rows)) {
@@ -234,7 +234,7 @@ class ViewKindTest {
         int timeFieldId = schema.find(time).orElseThrow().fieldId();
         table = new TableDefinition(
                 1, "t", 1, 1, List.of(schema), timeFieldId, 0, retentionMillis, List.of(view), List.of());
-        kind = new ViewKind(table, view, engine, new ViewCompiler(engine), memory);
+        kind = new ViewKind(table, view, engine, new ViewLayouts(engine, new ViewCompiler(engine)), memory);
     }
 
     /** Times on both sides of 1970, sums beyond 64 bits, and floating values whose sums are exact. */
