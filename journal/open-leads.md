@@ -7,7 +7,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A way to the store that leads to an up-to-date copy for just a commit's PUT, and back before its last look, goes unnoticed. A deletion that is under way still lands too | Reading |
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
-| Store | Two of three voters on one copy outvote the nodes on the right store. A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
+| Store | A voter that has gone on in a copy under the very same address stops a sound cluster that elects a leader in an outage, until the store is back. A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
 | Backups | `restore` takes no lock on its folder, so a `backup` can delete files under it. One that is killed just after its last step is complete, but its rerun says that the store is in use | Reading |
 | Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a cut with only the copy's rows can be read under the other's columns | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |
@@ -29,7 +29,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
 | Controller | Voters keep an old address of the store as an alias for good | Reading |
 | Links | A relayed merge waits out its whole time if the relay's link goes silent after the direct one was mended. The Java client throws for a member that an earlier release registered under a bad name | Reading |
-| Controller | A restore's wait starts again if the leader that began it dies, is silent for 3 s, or had begun to move pointers. Going back from a replacement that was registered at an unreachable address takes `declare-gone` | Reading |
+| Controller | A restore's wait starts again if the leader that began it dies, or had begun to move pointers. Going back from a replacement that was registered at an unreachable address takes `declare-gone` | Reading |
 | Refusals | On the PostgreSQL port an INSERT of a value that needs a type waits for the SQL process | Seen |
 | Controller | After about 25 rounds of damage to one voter's files, restarts and pauses, three serving nodes were not all `caught_up` for 60 s. Nodes that had moved to a copy of the store did not serve within 90 s. Neither run kept logs, and neither repeated | Seen once each |
 | Controller | A cluster whose processes are stopped for over half of the time, in pauses of seconds, did not start or finish a restore in 120 s. Of 45 fresh starts on an overloaded machine, only one with a clash of ports failed | Three runs in one process |
