@@ -11,15 +11,15 @@ The question comes before the PUT, since a pointer in the copy would be followed
 The controller's leader asks in the same way about the record before a definition or key takes effect. A node that is refused [hands over](a-node-on-an-old-copy-never-hands-over.md).
 
 At first a voter that also lacked the previous root had no say, so that one on an old copy could not stop a lone sound node. An independent tester (a model) showed that one commit which slipped into the copy
-during an outage then silenced the voters for all later ones. Such a voter now counts, and only loses a tie.
+during an outage then silenced the voters for all later ones. Such a voter then counted but lost a tie, which [had the same hole](shortcuts-let-commits-into-a-copy.md). It now counts in full.
 
 **Cost.** A commit takes four round trips to the store, not three, and one more GET on the committer and on each other voter. A definition takes one more, and `CREATE TABLE` three.
-While the others' answers are needed for a majority, a silent voter delays a table's first commit by 2 s, and the next only after a pause of over 10 s. At first it delayed each one, which a run with all voters paused showed. If those voters answer but their way to the store is slow, each commit waits for them, up to 5 s: going on without them would let a quick copy beat a slow store. If two nodes are left and one reaches an up-to-date copy, neither commits, since nothing says which is right.
+While the others' answers are needed for a majority, a silent voter can delay each commit by 2 s or more. An independent tester (a model) saw waits of 2 to 4 s with all voters paused, and of 6 s with two voters 3 s from the store. If those voters answer but their way to the store is slow, each commit waits for them, up to 5 s: going on without them would let a quick copy beat a slow store. If two nodes are left and one reaches a copy, neither commits, since nothing says which is right.
 
 **What is left.** If no other node can look, as when all are down or their store is, the writer goes on alone. It cannot tell that from having the right store among nodes that have died or lost their way to it,
-where rows must become durable. If most voters reach the copy, it counts as the cluster's store.
+where rows must become durable. If most voters reach the copy, it counts as the cluster's store: another tester lost 8 rows so, with two of three voters behind one gateway. Nothing tells that from a minority on a copy, so no fix was built.
 
 A gateway that sends only some requests to the copy can pass every look and still take the PUT there. Asking the voters about the pointer after the PUT would not close that, since the node's
 own next read can take the version from the copy. It was not built.
 
-**Test.** `CurrentCopyTest`, whose expected failures show what is left, `StorePollTest` and `CopiedStoreTest`.
+**Test.** `CurrentCopyTest`, whose expected failures show what is left, and `CopiedStoreTest`.

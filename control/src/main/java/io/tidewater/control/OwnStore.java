@@ -59,8 +59,7 @@ final class OwnStore implements AutoCloseable {
 
     /** Blocks, and fails if the other nodes find another version of the record than this. */
     void requireShared(long version) {
-        StorePoll.start(context, cluster, new StorePoll.Silences(), RECORD, new Version(version))
-                .require();
+        StorePoll.start(context, cluster, RECORD, new Version(version)).require();
     }
 
     private StorePoll.Sight sight(Version version) {
@@ -98,7 +97,7 @@ final class OwnStore implements AutoCloseable {
                     "cluster/probes/%016x".formatted(ThreadLocalRandom.current().nextLong());
             probe = key;
             store.put(key, new byte[1], Deadline.afterMillis(LOOK_MILLIS));
-            StorePoll poll = StorePoll.ofUpload(context, cluster, new StorePoll.Silences(), key, null);
+            StorePoll poll = StorePoll.ofUpload(context, cluster, key);
             int margin = poll.margin();
             if (margin < 0 || (margin > 0 && poll.isSeconded())) {
                 record.setCopy(margin < 0);

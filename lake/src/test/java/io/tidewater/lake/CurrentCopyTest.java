@@ -12,7 +12,9 @@ import io.tidewater.spi.task.Background;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,8 +72,13 @@ class CurrentCopyTest {
     }
 
     /** The right store then lacks the last commit too, as an old copy does. */
-    @Test
-    void aCommitThatSlipsIntoTheCopyInAnOutageIsTheLast() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitThatSlipsIntoTheCopyInAnOutageIsTheLast(boolean oneIsDown) {
+        if (oneIsDown) {
+            cluster.kill(2);
+            cluster.publish();
+        }
         cluster.store.setDown(true);
         mislead(0);
         cluster.writeDurably(0, 6);
@@ -122,17 +129,46 @@ class CurrentCopyTest {
         cluster.assertAllDurable();
     }
 
+    /** To the committer this is the same as being on the copy itself, after one commit has slipped into it. */
     @Test
-    void aNodeOnAnOldCopyLosesATie() {
+    void aTieWithANodeOnAnOldCopyMakesRowsWait() {
         cluster.writeDurably(0, 6);
         cluster.kill(2);
         cluster.publish();
         mislead(1);
 
-        cluster.writeDurably(0, 7);
+        assertWaitsForTheRightStore();
+    }
 
-        cluster.route = (_, _) -> cluster.store;
-        cluster.assertAllDurable();
+    /** Their store answers a little later than the committer's. */
+    @Test
+    void nodesThatWereSilentAreWaitedForOnceTheyAreBack() {
+        cluster.kill(1);
+        cluster.kill(2);
+        cluster.writeDurably(0, 6);
+        cluster.launch(1);
+        cluster.launch(2);
+        cluster.publish();
+        copy = cluster.store.copy();
+        cluster.route = (node, call) -> {
+            if (node != 0 && call.equals("absent")) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+            }
+            return node == 0 ? copy : cluster.store;
+        };
+
+        assertWaitsForTheRightStore();
+    }
+
+    /** A known issue: the row should wait, but the store that most voters reach counts as the cluster's. */
+    @Test
+    void expectedFailureOfMostVotersOnOneCopy() {
+        byte[] before = cluster.store.bytes(POINTER);
+        cluster.route = (node, _) -> node == 2 ? cluster.store : copy;
+
+        cluster.writeDurably(0, 6);
+
+        assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
     }
 
     /** They still show as running, as they do without the controller's quorum. */

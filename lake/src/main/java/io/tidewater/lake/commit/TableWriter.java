@@ -62,7 +62,7 @@ public final class TableWriter {
         Seen hear(Deadline deadline);
 
         /** Starts to ask whether the other nodes' store has an upload. Running the result blocks, and fails if it has not. */
-        default Runnable askAbout(String key, @Nullable String earlierKey) {
+        default Runnable askAbout(String key) {
             return () -> {};
         }
     }
@@ -119,7 +119,7 @@ public final class TableWriter {
                 write(plan, null, List.of(), deadline);
             }
             // An earlier attempt may have left its pointer in a copy.
-            testimony.askAbout(Keys.pointer(tableId), null).run();
+            testimony.askAbout(Keys.pointer(tableId)).run();
             return table;
         });
     }
@@ -272,8 +272,7 @@ public final class TableWriter {
         List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
                 .toList();
         String root = Keys.root(tableId, pointer.commit());
-        Runnable approval = testimony.askAbout(
-                root, head == null ? null : Keys.root(tableId, head.pointer().commit()));
+        Runnable approval = testimony.askAbout(root);
         TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, deadline);
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)

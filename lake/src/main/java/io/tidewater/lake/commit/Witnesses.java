@@ -61,7 +61,6 @@ public final class Witnesses implements TableWriter.Testimony {
     private final SeenRecords own;
     private final AtomicReference<Seen> most = new AtomicReference<>(Seen.NOTHING);
     private final Map<String, Asked> asked = new HashMap<>();
-    private final StorePoll.Silences silences = new StorePoll.Silences();
 
     public Witnesses(long tableId, long incarnation, NodeContext node, Cluster cluster) {
         this.question = new Question(tableId, incarnation);
@@ -99,8 +98,8 @@ public final class Witnesses implements TableWriter.Testimony {
     }
 
     @Override
-    public Runnable askAbout(String key, @Nullable String earlierKey) {
-        return StorePoll.ofUpload(node, cluster, silences, key, earlierKey)::require;
+    public Runnable askAbout(String key) {
+        return StorePoll.ofUpload(node, cluster, key)::require;
     }
 
     /** Returns whether a running member that has not answered is still worth waiting for. */

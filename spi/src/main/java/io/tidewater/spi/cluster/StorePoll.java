@@ -12,11 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the running voters whether their store has what this node has just written to its own. Nothing else tells the cluster's
@@ -27,34 +24,15 @@ public final class StorePoll {
     public enum Sight {
         SEEN,
         UNSEEN,
-        /** Not seen, and nor is what came before it. */
-        BEHIND,
         UNKNOWN
     }
 
-    /** @param earlierKey an object that was there before. A store without it may be an old copy, so it loses a tie */
-    record Upload(String key, @Nullable String earlierKey) {}
+    record Upload(String key) {}
 
     private static final Method<Upload, Reply> UPLOAD =
             Method.of(125, "look for an upload", Method.Lane.CONTROL, Upload.class, Reply.class);
 
     public record Reply(Sight sight) {}
-
-    /** The nodes that a series of polls has lately found silent. They are still asked, but not waited for. */
-    public static final class Silences {
-        private static final long KEPT_MILLIS = 10_000;
-
-        private final Map<String, Deadline> until = new ConcurrentHashMap<>();
-
-        void note(String nodeId, boolean isSilent) {
-            until.compute(nodeId, (_, _) -> isSilent ? Deadline.afterMillis(KEPT_MILLIS) : null);
-        }
-
-        boolean has(String nodeId) {
-            until.values().removeIf(Deadline::hasPassed);
-            return until.containsKey(nodeId);
-        }
-    }
 
     /** With fewer voters running, other members make up this number. */
     private static final int MIN_ASKED = 3;
@@ -64,53 +42,46 @@ public final class StorePoll {
     private static final long PROBE_MILLIS = 100;
 
     private final NodeContext node;
-    private final Silences silences;
     private final Map<String, CompletableFuture<Reply>> calls = new HashMap<>();
 
-    private StorePoll(NodeContext node, Silences silences) {
-        this.silences = silences;
+    private StorePoll(NodeContext node) {
         this.node = node;
     }
 
     public static void serveUploads(Peers peers, ObjectStore store, Cluster cluster) {
-        BiPredicate<String, Deadline> has = (key, deadline) ->
-                store.absent(List.of(key), deadline.remainingMillis()).isEmpty();
         peers.serve(
                 UPLOAD,
                 (upload, _) -> reply(store, () -> {
                     Deadline deadline = lookDeadline();
-                    if (has.test(upload.key(), deadline)) {
+                    if (store.absent(List.of(upload.key()), deadline.remainingMillis())
+                            .isEmpty()) {
                         return Sight.SEEN;
                     }
                     deadline.await(cluster.confirmStore(deadline));
-                    String earlier = upload.earlierKey();
-                    return earlier == null || has.test(earlier, deadline) ? Sight.UNSEEN : Sight.BEHIND;
+                    return Sight.UNSEEN;
                 }));
     }
 
     /** Runs a look that blocks, unless the store is down. One that fails counts as {@link Sight#UNKNOWN}. */
     public static CompletableFuture<Reply> reply(ObjectStore store, Supplier<Sight> look) {
         return CompletableFuture.supplyAsync(
-                        () -> new Reply(store.isKnownDown() ? Sight.UNKNOWN : look.get()), Thread::startVirtualThread)
-                .exceptionally(_ -> new Reply(Sight.UNKNOWN));
+                () -> new Reply(store.isKnownDown() ? Sight.UNKNOWN : look.get()), Thread::startVirtualThread);
     }
 
     public static Deadline lookDeadline() {
         return Deadline.afterMillis(LOOK_MILLIS);
     }
 
-    public static StorePoll ofUpload(
-            NodeContext node, Cluster cluster, Silences silences, String key, @Nullable String earlierKey) {
-        return start(node, cluster, silences, UPLOAD, new Upload(key, earlierKey));
+    public static StorePoll ofUpload(NodeContext node, Cluster cluster, String key) {
+        return start(node, cluster, UPLOAD, new Upload(key));
     }
 
     /** It does not block. */
-    public static <Q> StorePoll start(
-            NodeContext node, Cluster cluster, Silences silences, Method<Q, Reply> method, Q question) {
+    public static <Q> StorePoll start(NodeContext node, Cluster cluster, Method<Q, Reply> method, Q question) {
         List<Member> running = cluster.state().members().values().stream()
                 .filter(member -> member.state().isRunning())
                 .toList();
-        StorePoll poll = new StorePoll(node, silences);
+        StorePoll poll = new StorePoll(node);
         running.stream()
                 .sorted(Comparator.comparing((Member member) -> !isVoter(member))
                         .thenComparing(Member::id))
@@ -118,11 +89,7 @@ public final class StorePoll {
                         MIN_ASKED, running.stream().filter(StorePoll::isVoter).count()))
                 .map(Member::id)
                 .filter(id -> !id.equals(node.nodeId()))
-                .forEach(id -> poll.calls.put(
-                        id,
-                        node.peers()
-                                .call(id, method, question, LOOK_MILLIS)
-                                .whenComplete((_, failure) -> silences.note(id, failure != null))));
+                .forEach(id -> poll.calls.put(id, node.peers().call(id, method, question, LOOK_MILLIS)));
         return poll;
     }
 
@@ -136,7 +103,7 @@ public final class StorePoll {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
                     "Nodes %s do not see what this node writes to the store. Does one of them, or this one, reach a copy of it?"
-                            .formatted(String.join(", ", saying(Sight.UNSEEN, Sight.BEHIND))));
+                            .formatted(String.join(", ", saying(Sight.UNSEEN))));
         }
     }
 
@@ -146,14 +113,13 @@ public final class StorePoll {
             boolean probes = hasWaited;
             // Taken before the count, so that an answer in between is not missed.
             CompletableFuture<?>[] awaited = calls.entrySet().stream()
-                    .filter(call -> !call.getValue().isDone() && !isSilent(call.getKey(), probes))
+                    .filter(call -> !call.getValue().isDone()
+                            && !(probes && node.peers().silentMillis(call.getKey()) > SILENT_MILLIS))
                     .map(Map.Entry::getValue)
                     .toArray(CompletableFuture[]::new);
-            int margin = 1
-                    + saying(Sight.SEEN).size()
-                    - saying(Sight.UNSEEN, Sight.BEHIND).size();
+            int margin = 1 + saying(Sight.SEEN).size() - saying(Sight.UNSEEN).size();
             if (awaited.length == 0 || margin > awaited.length) {
-                return margin == 0 && !saying(Sight.BEHIND).isEmpty() ? 1 : margin;
+                return margin;
             }
             try {
                 Deadline.afterMillis(PROBE_MILLIS).await(CompletableFuture.anyOf(awaited));
@@ -165,22 +131,15 @@ public final class StorePoll {
         }
     }
 
-    private boolean isSilent(String nodeId, boolean probes) {
-        if (probes && !silences.has(nodeId) && node.peers().silentMillis(nodeId) > SILENT_MILLIS) {
-            silences.note(nodeId, true);
-        }
-        return silences.has(nodeId);
-    }
-
     /** Whether any other node has seen it so far. */
     public boolean isSeconded() {
         return !saying(Sight.SEEN).isEmpty();
     }
 
-    private List<String> saying(Sight... sights) {
+    private List<String> saying(Sight sight) {
         return calls.entrySet().stream()
                 .filter(call -> call.getValue().state() == Future.State.SUCCESS
-                        && List.of(sights).contains(call.getValue().resultNow().sight()))
+                        && call.getValue().resultNow().sight() == sight)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
