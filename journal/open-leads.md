@@ -19,7 +19,8 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Refusals | On the PostgreSQL port asyncpg cannot prepare `ts - $1 > interval ...`, and is told text for `f * $1` | Seen |
 | Values | On the PostgreSQL port `PIVOT (... FOR t IN ('22:00'))` on a TIME matches nothing without a cast. It was not compared with plain DuckDB | Seen |
-| Values | There, casts of columns to times keep DuckDB's meaning in a statement that passes a parameter with a word such as PM on as text, for an operand of over 4,000 characters, and for a type that is quoted or follows a comment. `decode('0102', 'hex')` gives the text's own bytes, and a BIGINT of 1e15 fails as a bare `numeric` | Seen |
+| Values | There, `round` keeps three places of `-f::numeric` and `a[1]::numeric`, and five of `extract(epoch ...)::numeric`. `decode('0102', 'hex')` gives the text's own bytes | Seen |
+| Controller | A folder that a move left behind forgets its address if it is started once at another, and might then take its node's ID at the old one | Reading |
 | Cuts | A read whose `at` is an epoch before its `since` in one partition, with no row between them, is answered. An independent checker flagged that as a cut before a token | Seen once |
 | Values | A parameter over HTTP with an exponent is a DECIMAL, where its literal is a DOUBLE, so a list or `UNION` cuts 1.2345678901234e-20 beside 1e15. Arrow takes `True` for 1.0 in a frame's column that begins with a float | Seen once each |
 | Lake | pyiceberg's filters on a widened column gave wrong rows for literals that the old type cannot hold. It may be pyiceberg's fault | Seen in 5 of 21 tables |

@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a cast to a bare `numeric` can keep only three places
 
-**Found by** an independent tester (a model), on the clients and connectors.
+**Found by** an independent tester (a model), on the clients and connectors. **Partly fixed.**
 
 **How it showed.** `SELECT DISTINCT (1.23456)::numeric` gave 1.235, as did `SELECT ALL`.
 
@@ -8,6 +8,9 @@
 
 **Fix.** The words that can stand before an operand are listed. A cast that is all that `round` or `trunc` is given keeps 18 places, and 15 digits of a DOUBLE, since `round(x::numeric, 2)` rounded 1.2349 twice, to 1.24.
 
-Other casts of columns and expressions were [mended later](casts-of-columns-were-duckdbs.md).
+**What is left.** Any other cast of a column or an expression is DuckDB's, as the manual says. Write `numeric(p, s)`.
 
-**Tests.** `PostgresCastsTest.aNumberInParenthesesKeepsItsScaleAfterDistinct`, `aCastToNumericIsRoundedOnlyOnce`.
+**What was weighed, and not built.** One wider type for all would overflow in products that work today. Leaving the cast out fails for text, and makes a DOUBLE's sum inexact.
+The bound plan could tell the operand's type and so mend decimals, but no DECIMAL holds every DOUBLE or every text.
+
+**Tests.** `PostgresCastsTest.aNumberInParenthesesKeepsItsScaleAfterDistinct`, `aCastToNumericIsRoundedOnlyOnce`, and `expectedFailureOfAColumnThatIsCastToABareNumeric` for what is left.

@@ -1,23 +1,27 @@
-# On the PostgreSQL port, a cast of a column lost its places, its PM or its bytes
+# On the PostgreSQL port, a cast of a column loses its places, its PM or its bytes
 
-**Found by** independent testers (models), on the clients and connectors. **Partly fixed.**
+**Found by** independent testers (models), on the clients and connectors. **Open: a fix was built and undone.**
 
-**How it showed.** `x::numeric` of 1.23456 gave 1.235, `clock::time` of `02:00:00 PM` gave 02:00, and `s::bytea` of `\x0105` gave three bytes.
+**How it shows.** `x::numeric` of 1.23456 gives 1.235, `clock::time` of `02:00:00 PM` gives 02:00, and `s::bytea` of `\x0105` gives three bytes.
 
-**Cause.** Only the casts of constants were rewritten. The right SQL for any other depends on its operand's type, which the words do not tell.
+**Cause.** Only the casts of constants are rewritten. The right SQL for any other depends on its operand's type, which the words do not tell.
 
-**Fix.** `OperandCasts` binds the statement with `nullif(operand, mark)`, so that the mark meets the operand's type. Text is respelled in SQL before its cast, a decimal keeps its scale,
-and a DOUBLE, a REAL or text gets 15 places. Other casts stay as they are written. A changed column is labelled with its own text.
+**The attempt** (`ad8d4509` to `6bbad2b2`). The statement was bound with `nullif(operand, mark)`, so that the mark met the operand's type. Text was respelled in SQL before its cast, a decimal kept its scale,
+and a DOUBLE got 15 places. A lambda would have named the operand once, but a materialized view refuses it. Some 7,000 comparisons with PostgreSQL showed nothing newly wrong.
+Then two independent testers (models) read it, one after the other:
 
-**Wrong guesses.** A lambda would name the operand once, but a materialized view refuses it. The planner refuses a parameter with a word whose text is read before its cast,
-so a statement that passes one on keeps its casts to times. `EST5EDT` ends in an abbreviation.
-A first version misread `b::text::bytea`, whose text has DuckDB's spelling, and gave all of a `COLUMNS(...)` its first column's type.
+| Find | Cause | Then |
+|---|---|---|
+| `SELECT e.t::timestamp ... ORDER BY t::timestamp` was not sorted, and such a GROUP BY was refused | DuckDB binds equal keys once, so only one of the two casts got a type | Casts with the same words shared a type |
+| Products of bare `numeric` casts overflowed | A product has the places of all its factors | Views, and statements that multiply, kept three places |
+| `coalesce(t, $1)::timestamp` still lost a column's PM | The planner refuses a parameter with a word whose text is read before its cast | Changing those casts refused `trim($1)::timestamptz` |
+| `coalesce(price::numeric, rate)` stored 0.1235 for a rate of 0.12345678 | DECIMAL(38, s) leaves no room for its neighbour's places | |
+| A cast took the type of a namesake in another SELECT: binder errors, and decimals summed as DOUBLEs | The sharing above | |
+| One cast whose type was not found turned the fix off for its statement, in silence | The same | |
+| `sum(real)::numeric` gave 2.60000000149012 | Such a sum is a DOUBLE in DuckDB | |
+| A 47 kB INSERT was too long, and casts of text were up to 20 times slower | Each cast became hundreds of characters | |
 
-**What is left.** No DECIMAL holds every DOUBLE. A view, and a statement with a product, keep three places, since [more overflow](wider-numerics-overflowed-in-products.md).
-A DOUBLE as the result would make sums inexact. Casts to `date` and `interval`, and a statement that does not bind with its marks, are left to DuckDB.
+**Why it was undone.** Its second round again stored wrong values for statements that 0.3.0 answered rightly, and what a cast meant came to depend on the rest of its statement.
+The old behaviour is DuckDB's, the same everywhere, and in the manual. A sound fix needs the casts in the bound plan, not in the text.
 
-**Cost.** A statement that casts a column to a time, `bytea` or a bare `numeric` is bound once more on each connection. Text is searched for a word in each row.
-Such numbers print more zeros.
-
-**Tests.** In `PostgresCastsTest`: `aColumnsTextIsCastAsInPostgres`, `aBareNumericKeepsItsOperandsDigits`, `aChangedCastIsStoredGroupedAndLabelled`,
-and for what is left `expectedFailureOfAColumnThatIsCastToABareNumeric` and `expectedFailureOfAColumnsTextThatIsCastBesideAParameterWithAWord`.
+**Tests.** `PostgresCastsTest.expectedFailureOfAColumnThatIsCastToABareNumeric` and `expectedFailureOfAColumnsTextThatIsCast`.

@@ -10,4 +10,4 @@
 
 **Cost.** A stored REAL with over six digits keeps them, as in 0.3.0, where PostgreSQL drops them.
 
-**Test.** `PostgresCastsTest.aProductKeepsThreePlacesInABareNumeric` and `aBareNumericKeepsItsOperandsDigits`.
+**Test.** `PostgresCastsTest.roundingKeepsTheDigitsOfWhatIsComputed`.

@@ -12,8 +12,8 @@ Literals are found in the same way as [bare bytes](bare-bytes-in-rows-and-keys.m
 
 **What failed.** Converting the parameter to an instant, as over HTTP, is wrong beside a `timestamp`, where PostgreSQL ignores the zone.
 
-**Later.** A column's text was [mended](casts-of-columns-were-duckdbs.md) too. Literals in rows and after `::text` were mended by [one mechanism](untyped-values-were-typed-form-by-form.md) for all such values.
+**What is left.** A column's text is cast by DuckDB, whose casts cannot be replaced. Literals in rows and after `::text` were mended by [one mechanism](untyped-values-were-typed-form-by-form.md) for all such values.
 
 **Cost.** A statement with such a literal is bound once more. An `INSERT ... VALUES` binds one row.
 
-**Tests.** In `PostgresCastsTest`: `aParametersWordOrZoneMeansWhatItDoesInPostgresWhereverItStands`, `aLiteralsWordMeansWhatItDoesInPostgres`, and `aColumnsTextIsCastAsInPostgres`. `ParameterValuesTest.aTimeOfDayKeepsItsAmOrPm`.
+**Tests.** In `PostgresCastsTest`: `aParametersWordOrZoneMeansWhatItDoesInPostgresWhereverItStands`, `aLiteralsWordMeansWhatItDoesInPostgres`, and `expectedFailureOfAColumnsTextThatIsCast` for what is left. `ParameterValuesTest.aTimeOfDayKeepsItsAmOrPm`.

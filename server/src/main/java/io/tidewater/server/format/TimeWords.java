@@ -46,44 +46,6 @@ public final class TimeWords {
                 : spell(parts, Objects.requireNonNullElse(offset, zone));
     }
 
-    /**
-     * The SQL that does so for each value of an operand, and leaves any other text as it is. It has no lambda, which a
-     * materialized view would refuse.
-     *
-     * @param isZoned whether the time is to have a zone. DuckDB ignores it otherwise
-     */
-    public static String sqlAsInPostgres(String operand, boolean isZoned) {
-        String hour =
-                "printf('%02d', coalesce(TRY_CAST(regexp_extract(" + operand + ", '(\\d+):', 1) AS INTEGER), 0) % 12"
-                        + " + CASE WHEN regexp_matches(" + operand + ", '(?i)\\d\\s*P\\.?M\\b') THEN 12 ELSE 0 END)";
-        String sql = replacing(operand, "((?:^|[\\sT])\\d\\d?:\\d\\d?)([^:\\d])", "'\\1:00\\2'");
-        sql = replacing(
-                sql,
-                "(^|[\\sT])(?:0?\\d|1[0-2])(:[\\d:.]+)\\s*[AP]\\.?M\\b\\.?(?:\\s*([-+]))?",
-                "'\\1' || " + hour + " || '\\2\\3'");
-        sql = replacing(sql, "^\\s*([\\d/-]+)[T\\s]*(.*?)\\s+BC\\s*$", "'\\1 (BC) \\2'");
-        if (isZoned) {
-            String offsets = Stream.of(ABBREVIATIONS, ZONES, Map.of("Z", "+00"))
-                    .flatMap(each -> each.entrySet().stream())
-                    .map(entry -> entry.getKey() + "=" + entry.getValue())
-                    .sorted()
-                    .collect(Collectors.joining(" ", "' ", " '"));
-            String word = "upper(regexp_extract(" + operand + ", '(?i)([A-Z]+)(\\s+BC)?\\s*$', 1))";
-            String offset = "split_part(split_part(" + offsets + ", ' ' || " + word + " || '=', 2), ' ', 1)";
-            sql = replacing(
-                    sql, "(:[\\d.]+)\\s*([A-Z]+)\\s*$", "'\\1' || coalesce(nullif(" + offset + ", ''), ' \\2')");
-            sql = replacing(sql, "(\\d\\s*(?:UTC|GMT)[-+])(\\d)\\b", "'\\10\\2'");
-            sql = replacing(sql, "(\\d)\\s*(?:UTC|GMT)\\+", "'\\1-'");
-            sql = replacing(sql, "(\\d)\\s*(?:UTC|GMT)-", "'\\1+'");
-        }
-        return "CASE WHEN regexp_matches(%1$s, '(?i):[\\d.]+\\s*[A-Y]|\\sBC') THEN %2$s ELSE %1$s END"
-                .formatted(operand, sql);
-    }
-
-    private static String replacing(String text, String pattern, String replacement) {
-        return "regexp_replace(%s, '(?i)%s', %s)".formatted(text, pattern, replacement);
-    }
-
     /** The time without its AM, PM or BC. Null unless it has such a word, and for an instant, which has a day and a zone. */
     static @Nullable String ofLocalTime(String text) {
         Matcher parts = partsOf(text);

@@ -84,7 +84,7 @@ final class Backend {
         SqlService.Description found = flat.rollUp(explaining(sql, () -> {
             UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
             Typing typing = new Typing(List.of(), deadline(), new CompletableFuture<>());
-            String typed = OperandCasts.convert(untyped.convert(typing), typing).sql();
+            String typed = untyped.convert(typing).sql();
             return untyped.withParameterTypes(
                     services.workers().await(() -> services.sql().describe(typed, access)), typing);
         }));
@@ -106,8 +106,7 @@ final class Backend {
         }
 
         Unrolled convert(Unrolled statement, List<@Nullable Object> parameters) {
-            return Errors.whileReading(
-                    () -> OperandCasts.convert(new UntypedValues(statement, parameters, false).convert(this), this));
+            return Errors.whileReading(() -> new UntypedValues(statement, parameters, false).convert(this));
         }
 
         @Override

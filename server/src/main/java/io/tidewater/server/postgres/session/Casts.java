@@ -21,9 +21,6 @@ final class Casts {
     private static final Pattern DECIMAL =
             Pattern.compile("\\s*+[-+]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?\\s*+");
 
-    private static final Pattern EPOCH = Pattern.compile(
-            "(?is)[\\s(]*+extract\\s*+\\(\\s*+'?epoch\\b(?:[^()]|\\([^()]*+\\))*+\\)\\s*+(?<millis>\\*\\s*+1000)?[\\s)]*+");
-
     /** The places of DuckDB's bare {@code numeric}. */
     static final int BARE_SCALE = 3;
 
@@ -162,73 +159,40 @@ final class Casts {
         return isRounded ? new Rounded(first, isCall ? first + 2 : first, at - 1, last) : null;
     }
 
-    /** As in PostgreSQL, a DOUBLE keeps 15 digits, which drops the noise of its arithmetic. */
+    /**
+     * As in PostgreSQL, a DOUBLE keeps 15 digits and a REAL 6, which drops the noise of their arithmetic. A REAL that needs more keeps
+     * 15, since what DuckDB computes as a REAL is mostly a DOUBLE there.
+     */
     static String asNumeric(String operand) {
-        return ("CASE typeof(%1$s) WHEN 'DOUBLE' THEN printf('%3$s', (%1$s)::DOUBLE)::%2$s"
-                        + " WHEN 'FLOAT' THEN %4$s::%2$s ELSE (%1$s)::%2$s END")
-                .formatted(operand, "DECIMAL(38,18)", formatOfDouble(operand), textOfReal("(" + operand + ")"));
+        return ("CASE typeof(%1$s) WHEN 'DOUBLE' THEN printf('%%.15g', %3$s)::%2$s WHEN 'FLOAT' THEN"
+                        + " printf(CASE printf('%%.6g', %3$s)::REAL::DOUBLE WHEN %3$s THEN '%%.6g' ELSE '%%.15g' END, %3$s)::%2$s"
+                        + " ELSE (%1$s)::%2$s END")
+                .formatted(operand, "DECIMAL(38,18)", "(" + operand + ")::DOUBLE");
     }
 
-    /** A REAL has 6 digits in PostgreSQL. One that needs more keeps 15, since what DuckDB computes as a REAL is mostly a DOUBLE there. */
-    static String textOfReal(String operand) {
-        return "printf(CASE printf('%%.6g', %1$s)::REAL::DOUBLE WHEN %1$s THEN '%%.6g' ELSE '%%.15g' END, %1$s)"
-                .formatted(operand + "::DOUBLE");
-    }
-
-    /** An epoch is exact in PostgreSQL, and its microseconds take 16 digits. */
-    static String formatOfDouble(String operand) {
-        Matcher epoch = EPOCH.matcher(operand);
-        return !epoch.matches() ? "%.15g" : epoch.group("millis") == null ? "%.6f" : "%.3f";
-    }
-
-    /** The first lexeme of the operand of the {@code ::} at this index. Negative if it starts too far back. */
-    static int operandBefore(List<Lexeme> lexemes, int end) {
-        int first = startOfPart(lexemes, end - 1);
-        while (first > 0) {
-            if (is(lexemes, first - 1, ".") && lexemes.get(first).kind() == Lexeme.Kind.NUMBER) {
-                return first - 1;
-            }
-            boolean isLinked = is(lexemes, first - 1, "::") || is(lexemes, first - 1, ".");
-            if (!isLinked && !continuesOperand(lexemes, first)) {
-                break;
-            }
-            first = end - first > MAX_OPERAND_LEXEMES ? -1 : startOfPart(lexemes, first - (isLinked ? 2 : 1));
+    /** The first lexeme of the name, the call, the CASE, the cast or the parenthesis that ends before this one. */
+    private static int operandBefore(List<Lexeme> lexemes, int end) {
+        if (is(lexemes, end - 1, "end")) {
+            return opening(lexemes, end - 1, "case", "end");
         }
-        return first;
-    }
-
-    private static int startOfPart(List<Lexeme> lexemes, int last) {
-        if (is(lexemes, last, "end") && !is(lexemes, last - 1, ".")) {
-            return opening(lexemes, last, "case", "end");
+        int first = is(lexemes, end - 1, ")") ? opening(lexemes, end - 1, "(", ")") : end - 1;
+        while (is(lexemes, first - 2, ")") && (is(lexemes, first - 1, "filter") || is(lexemes, first - 1, "over"))) {
+            first = opening(lexemes, first - 2, "(", ")");
         }
-        return is(lexemes, last, ")")
-                ? opening(lexemes, last, "(", ")")
-                : is(lexemes, last, "]") ? opening(lexemes, last, "[", "]") : last;
-    }
-
-    /** Whether the lexeme belongs to what stands before it, as a call's parenthesis, an index or a type's second word does. */
-    private static boolean continuesOperand(List<Lexeme> lexemes, int at) {
-        Lexeme before = lexemes.get(at - 1);
-        boolean followsName = before.isName() && !startsOperand(lexemes, at);
-        return switch (lexemes.get(at).kind() == Lexeme.Kind.STRING
-                ? "'"
-                : lexemes.get(at).value()) {
-            case "(" -> followsName;
-            case "[" -> followsName || before.is(")") || before.is("]");
-            case "'" -> followsTimeType(lexemes, at) && !is(lexemes, at - 3, "at");
-            case "filter", "over", "within" -> before.is(")");
-            case "group" -> before.is("within");
-            case "precision" -> before.is("double");
-            case "varying" -> before.is("character");
-            case "zone" -> before.is("time");
-            case "time" -> before.is("with") || before.is("without");
-            case "with", "without" -> is(lexemes, at + 2, "zone");
-            default -> before.is("over");
-        };
+        if (is(lexemes, first - 3, ")") && is(lexemes, first - 2, "within") && is(lexemes, first - 1, "group")) {
+            first = opening(lexemes, first - 3, "(", ")");
+        }
+        if (is(lexemes, first, "(") && first > 0 && lexemes.get(first - 1).isName()) {
+            first--;
+        }
+        while (is(lexemes, first - 1, ".")) {
+            first -= 2;
+        }
+        return is(lexemes, first - 1, "::") ? operandBefore(lexemes, first - 1) : first;
     }
 
     /** Negative if it opens too far back. */
-    static int opening(List<Lexeme> lexemes, int close, String opener, String closer) {
+    private static int opening(List<Lexeme> lexemes, int close, String opener, String closer) {
         int depth = 0;
         for (int at = close; at >= Math.max(0, close - MAX_OPERAND_LEXEMES); at--) {
             depth += is(lexemes, at, closer) ? 1 : is(lexemes, at, opener) ? -1 : 0;

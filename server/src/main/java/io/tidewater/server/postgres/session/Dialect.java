@@ -25,7 +25,7 @@ final class Dialect implements CatalogRewriter.Context {
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final int MAX_PRECISION = 38;
     /** Copies of copies would grow without bound. */
-    static final int MAX_COPIED_CHARS = 4_000;
+    private static final int MAX_COPIED_CHARS = 4_000;
     /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
     private static final int MAX_DEPTH = 200;
 

@@ -386,7 +386,7 @@ final class UntypedValues {
         return rows == null ? -1 : rows.columnOf(at);
     }
 
-    static String mark(int index) {
+    private static String mark(int index) {
         return Lexer.quote(Untyped.MARK + index);
     }
 
