@@ -40,4 +40,12 @@ All had five nodes and all 24 kinds of fault, on a machine of 32 cores at load a
 | `6a4928d` | 368795 | 867 | Not counted | 602,221 | 0 |
 | `2b6aa02` | 882018 | 744 | Not counted | 511,297 | 0 |
 
-Both had `--nodes 5 --rate 60 --producers 60 --set node.memory=1536MiB`. The first added `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`, and the second `--tight --finders 4`.
+The first two had `--nodes 5 --rate 60 --producers 60 --set node.memory=1536MiB`. The first added `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`, and the second `--tight --finders 4`.
+
+Two later runs gave no violation either. Their counts of faults include each node's clock jump, dismissal and return, and neither drew every kind:
+
+```sh
+JAVA_TOOL_OPTIONS='-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=8' bin/tidewater check --nodes 18 --partitions 18 --seconds 900 --seed 41 \
+  --rate 20 --producers 30 --finders 8 --set node.memory=640MiB --set query.direct_nodes=1 --set cluster.log_nodes=9    # de1c5c75
+bin/tidewater check --nodes 5 --seconds 1200 --seed 42 --rate 60 --finders 6 --set node.memory=1024MiB                  # 928468c2
+```
