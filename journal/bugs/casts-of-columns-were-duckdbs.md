@@ -10,16 +10,14 @@
 and a DOUBLE got 15 places. A lambda would have named the operand once, but a materialized view refuses it. Some 7,000 comparisons with PostgreSQL showed nothing newly wrong.
 Then two independent testers (models) read it, one after the other:
 
-| Find | Cause | Then |
-|---|---|---|
-| `SELECT e.t::timestamp ... ORDER BY t::timestamp` was not sorted, and such a GROUP BY was refused | DuckDB binds equal keys once, so only one of the two casts got a type | Casts with the same words shared a type |
-| Products of bare `numeric` casts overflowed | A product has the places of all its factors | Views, and statements that multiply, kept three places |
-| `coalesce(t, $1)::timestamp` still lost a column's PM | The planner refuses a parameter with a word whose text is read before its cast | Changing those casts refused `trim($1)::timestamptz` |
-| `coalesce(price::numeric, rate)` stored 0.1235 for a rate of 0.12345678 | DECIMAL(38, s) leaves no room for its neighbour's places | |
-| A cast took the type of a namesake in another SELECT: binder errors, and decimals summed as DOUBLEs | The sharing above | |
-| One cast whose type was not found turned the fix off for its statement, in silence | The same | |
-| `sum(real)::numeric` gave 2.60000000149012 | Such a sum is a DOUBLE in DuckDB | |
-| A 47 kB INSERT was too long, and casts of text were up to 20 times slower | Each cast became hundreds of characters | |
+- [One cast that was spelled in two ways had two meanings](one-cast-spelled-two-ways.md)
+- [Products of bare `numeric` casts overflowed](wider-numerics-overflowed-in-products.md)
+- [Beside a parameter with a word, a column's text still lost its PM](a-worded-parameter-keeps-duckdbs-casts.md)
+- [A bare `numeric` cast rounded the value beside it](a-wide-numeric-rounded-its-neighbour.md)
+- [A cast took the type of a namesake in another SELECT](a-cast-took-a-namesakes-type.md)
+- [One cast without a type changed what all others meant](one-untyped-cast-turned-the-fix-off.md)
+- [A sum of REALs showed its noise as a `numeric`](a-sum-of-reals-showed-its-noise.md)
+- [Rewritten casts outgrew the limits of a statement](rewritten-casts-outgrew-limits.md)
 
 **Why it was undone.** Its second round again stored wrong values for statements that 0.3.0 answered rightly, and what a cast meant came to depend on the rest of its statement.
 The old behaviour is DuckDB's, the same everywhere, and in the manual. A sound fix needs the casts in the bound plan, not in the text.

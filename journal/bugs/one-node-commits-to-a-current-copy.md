@@ -17,7 +17,7 @@ during an outage then silenced the voters for all later ones. Such a voter then 
 While the others' answers are needed for a majority, a silent voter can delay each commit by 2 s or more. An independent tester (a model) saw waits of 2 to 4 s with all voters paused, and of 6 s with two voters 3 s from the store. If those voters answer but their way to the store is slow, each commit waits for them, up to 5 s: going on without them would let a quick copy beat a slow store. If two nodes are left and one reaches a copy, neither commits, since nothing says which is right.
 
 **What is left.** If no other node can look, as when all are down or their store is, the writer goes on alone. It cannot tell that from having the right store among nodes that have died or lost their way to it,
-where rows must become durable. If most voters reach the copy, it counts as the cluster's store: another tester lost 8 rows so, with two of three voters behind one gateway. Nothing tells that from a minority on a copy, so no fix was built.
+where rows must become durable. If most voters reach the copy, [it counts as the cluster's store](most-voters-on-one-copy.md).
 
 A gateway that sends only some requests to the copy can pass every look and still take the PUT there. Asking the voters about the pointer after the PUT would not close that, since the node's
 own next read can take the version from the copy. It was not built.

@@ -334,6 +334,21 @@ class PostgresCastsTest extends PostgresFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coalesce(price::numeric, rate) = 0.12345678 FROM r",
+                "f::numeric * f::numeric * f::numeric * f::numeric = 10000 FROM r",
+                "sum(x)::numeric = 2.6 FROM r",
+                "r.f::numeric = 10 FROM r GROUP BY f::numeric"
+            })
+    void aCastOfAColumnLeavesItsStatementAsItIs(String rest) throws SQLException {
+        assertThat(run(
+                        "WITH r AS (SELECT NULL::NUMERIC(12,4) AS price, 0.12345678 AS rate, 10::DOUBLE AS f, 2.6::REAL AS x) SELECT "
+                                + rest))
+                .containsExactly("t");
+    }
+
     @Test
     void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
         assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
