@@ -7,7 +7,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A way to the store that leads to an up-to-date copy for just a commit's PUT, and back before its last look, goes unnoticed. A deletion that is under way still lands too | Reading |
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
-| Store | A voter that has gone on in a copy under the very same address stops a sound cluster that elects a leader in an outage, until the store is back. A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
+| Store | A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
 | Backups | `restore` takes no lock on its folder, so a `backup` can delete files under it. One that is killed just after its last step is complete, but its rerun says that the store is in use | Reading |
 | Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a cut with only the copy's rows can be read under the other's columns | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |

@@ -36,6 +36,8 @@ class VoterDiskTest extends ClusterFixture {
     private static final List<String> OLD = List.of("n1", "n2");
     private static final String SNAPSHOT = "snapshot.\\d+_\\d+";
 
+    private byte[] recordBeforeRestore = {};
+
     /** The third voter answers from the later incarnation, which the store cannot confirm. */
     @Test
     void disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen() throws IOException {
@@ -93,6 +95,32 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(OLD).noneMatch(id -> nodes.part(id).hasLoggedSuccessor());
     }
 
+    /** A known issue. The restore was a rehearsal, so the real store's record is as it was. A new leader cannot tell that. */
+    @Test
+    void expectedFailureOfARehearsalsFolderThatIsStartedWithTheRealSettingsInAnOutage() throws IOException {
+        putBackDisksFromBeforeARestoreInAnOutage(Map.of());
+        nodes.kill("n3");
+        nodes.store.setDown(false);
+        nodes.store.put(RECORD, recordBeforeRestore, soon());
+        nodes.start(OLD);
+        await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
+        nodes.store.setDown(true);
+        nodes.kill(OLD);
+        nodes.start(OLD);
+        await(
+                "both serve again",
+                () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
+
+        nodes.start("n3");
+
+        await(
+                "neither serves",
+                () -> OLD.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
+        await(
+                "both have logged it",
+                () -> OLD.stream().allMatch(id -> nodes.part(id).hasLoggedSuccessor()));
+    }
+
     private long serveFromOldDisks() throws IOException {
         long restored = putBackDisksFromBeforeARestoreInAnOutage(Map.of());
         nodes.kill("n3");
@@ -111,6 +139,7 @@ class VoterDiskTest extends ClusterFixture {
         for (String id : OLD) {
             nodes.saveDisk(id);
         }
+        recordBeforeRestore = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
         nodes.loseDisks(VOTERS);
         nodes.storeNames.putAll(laterStoreNames);
         nodes.start(VOTERS);
