@@ -24,9 +24,11 @@ final class Database {
     private final ExtraThreads extraThreads;
 
     Database(Path spill, long memoryBytes, int width, long spillBytes, Executor threads) {
-        database = open(options(memoryBytes, width, spill, spillBytes));
+        database = open(options(memoryBytes, width, spill));
         extraThreads = new ExtraThreads(database, width - 1, threads);
         withSession(session -> {
+            // As an option at opening, DuckDB would take this limit and ignore it.
+            session.command("SET GLOBAL max_temp_directory_size = '" + spillBytes + "B'");
             session.command("SET GLOBAL TimeZone = 'UTC'");
             session.command("SET GLOBAL Calendar = 'gregorian'");
             InputFunction.register(database, session.connection(), Arena.global());
@@ -52,7 +54,7 @@ final class Database {
         }
     }
 
-    private static Map<String, String> options(long memoryBytes, int threads, Path spill, long spillBytes) {
+    private static Map<String, String> options(long memoryBytes, int threads, Path spill) {
         return Map.ofEntries(
                 Map.entry("threads", Integer.toString(threads)),
                 Map.entry("external_threads", Integer.toString(threads)),
@@ -60,7 +62,6 @@ final class Database {
                 Map.entry("pin_threads", "off"),
                 Map.entry("memory_limit", memoryBytes + "B"),
                 Map.entry("temp_directory", spill.toString()),
-                Map.entry("max_temp_directory_size", spillBytes + "B"),
                 Map.entry("autoinstall_known_extensions", "false"),
                 Map.entry("autoload_known_extensions", "false"),
                 Map.entry("allow_community_extensions", "false"),
