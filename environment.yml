@@ -9,6 +9,8 @@ dependencies:
   - minio-server
   - mypy
   - pandas
+  - polars
+  - postgresql=18
   - psycopg
   - pyarrow
   - pyiceberg=0.11

@@ -15,25 +15,27 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A backup that a release made must restore whole in every later one. The archive is the folder that {@code backup} wrote of
- * 40 durable rows, with a view, an index and a plain view. Never change it.
+ * A backup that a release made must restore whole in every later one. Each archive is the folder that {@code backup} wrote of
+ * 40 durable rows, with a view, an index and a plain view. Never change one.
  */
 @ExtendWith(NodeLogs.class)
 class ReleasedBackupTest {
     @TempDir
     Path directory;
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
     @Timeout(600)
-    void aBackupOfAnEarlierReleaseHasAllItsRowsAndDefinitions() throws IOException {
+    void aBackupOfAnEarlierReleaseHasAllItsRowsAndDefinitions(String release) throws IOException {
         Path backup = directory.resolve("backup");
-        unpack(Path.of("src/test/released/0.3.0-backup.zip"), backup);
+        unpack(Path.of("src/test/released", release + "-backup.zip"), backup);
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
             LocalCluster processes = cluster.processes();
             processes.plan().nodeIds().forEach(processes::wipe);

@@ -38,7 +38,16 @@ class ReleasedDataTest {
     Path directory;
 
     @ParameterizedTest(name = "{0}, with its disks: {1}")
-    @CsvSource({"0.1.0, true", "0.1.0, false", "0.2.0, true", "0.2.0, false", "0.3.0, true", "0.3.0, false"})
+    @CsvSource({
+        "0.1.0, true",
+        "0.1.0, false",
+        "0.2.0, true",
+        "0.2.0, false",
+        "0.3.0, true",
+        "0.3.0, false",
+        "0.4.0, true",
+        "0.4.0, false"
+    })
     void tablesViewsIndexesProducersAndTokensAreAllThere(String release, boolean withDisks) throws IOException {
         Path archive = ARCHIVES.resolve(release + ".zip");
         if (release.equals(System.getProperty("recordRelease")) && !Files.exists(archive)) {
