@@ -26,7 +26,7 @@ public record Hello(
     private static final int CLIENT_VERSION = 1;
 
     /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
-    private static final int NODE_VERSION = 6;
+    private static final int NODE_VERSION = 7;
 
     static final Method<Hello, Empty> METHOD =
             Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class).openTo(Method.Reach.ALL);
