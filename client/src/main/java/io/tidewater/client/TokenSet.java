@@ -1,37 +1,54 @@
 package io.tidewater.client;
 
 import io.tidewater.core.Level;
-import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.WriteAck;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Merges any number of acknowledgments and tokens into one token for {@link Query#after} or a wait. Any thread may call.
  *
- * <p>A later position stands in for an earlier one only if both are of one epoch: a failover can lose accepted rows, and
- * a restore any. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
+ * <p>A later position stands in for an earlier one only if both are of one epoch and one history: a failover can lose accepted
+ * rows, and a restore any. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
  */
 public final class TokenSet {
-    /** For each partition, the highest position of each epoch. */
-    private final Map<PartitionId, Map<Integer, Long>> partitions = new LinkedHashMap<>();
+    private record Epoch(long tableId, int partition, int number) {}
 
-    private final Map<Token.Mark, Long> lastRows = new HashMap<>();
+    /** @param lastRow as in {@link Token#lastRows}, if the position is a start record's */
+    private record Highest(Token.Mark mark, long lastRow) {}
+
+    private static final Comparator<Epoch> IN_ORDER = Comparator.comparingLong(Epoch::tableId)
+            .thenComparingInt(Epoch::partition)
+            .thenComparingInt(Epoch::number);
+
+    private static final BinaryOperator<Highest> HIGHER = BinaryOperator.maxBy(
+            Comparator.comparingLong((Highest highest) -> highest.mark().position())
+                    .thenComparingLong(Highest::lastRow));
+
+    /** By history ID. */
+    private final Map<Long, Map<Epoch, Highest>> histories = new LinkedHashMap<>();
+
+    private final Map<Long, Integer> deleteCounts = new HashMap<>();
     private boolean onlyCovers;
 
     public synchronized void add(WriteAck ack) {
-        add(new Token.Mark(ack.tableId(), ack.partition(), ack.position()));
+        add(ack.historyId(), new Token.Mark(ack.tableId(), ack.partition(), ack.position()), Token.UNKNOWN);
     }
 
     public synchronized void add(Token token) {
-        token.allMarks().forEach(this::add);
-        lastRows.putAll(token.lastRows());
+        token.byHistory().forEach((historyId, part) -> {
+            Map<Token.Mark, Long> lastRows = part.lastRows();
+            part.allMarks().forEach(mark -> add(historyId, mark, lastRows.getOrDefault(mark, Token.UNKNOWN)));
+        });
+        token.deleteCounts().forEach((tableId, count) -> deleteCounts.merge(tableId, count, Math::max));
         onlyCovers |= token.onlyCovers();
     }
 
@@ -42,20 +59,30 @@ public final class TokenSet {
 
     public synchronized Token token() {
         List<Token.Mark> marks = new ArrayList<>();
-        partitions.forEach((id, epochs) ->
-                epochs.values().forEach(position -> marks.add(new Token.Mark(id.tableId(), id.partition(), position))));
-        Token merged = new Token(marks, List.of());
-        return (onlyCovers ? merged.asCovering() : merged)
-                .withLastRows(merged.starts().stream()
-                        .map(start -> lastRows.getOrDefault(start, Token.UNKNOWN))
-                        .toList());
+        List<Long> historyIds = new ArrayList<>();
+        List<Long> lastRows = new ArrayList<>();
+        histories.forEach((historyId, epochs) -> epochs.values().forEach(highest -> {
+            marks.add(highest.mark());
+            historyIds.add(historyId);
+            if (Position.isStart(highest.mark().position())) {
+                lastRows.add(highest.lastRow());
+            }
+        }));
+        Token merged = new Token(marks, List.of())
+                .withLastRows(lastRows)
+                .inHistories(historyIds)
+                .withDeleteCounts(deleteCounts);
+        return onlyCovers ? merged.asCovering() : merged;
     }
 
-    private void add(Token.Mark mark) {
+    private void add(long historyId, Token.Mark mark, long lastRow) {
         if (mark.position() != Position.NONE) {
-            partitions
-                    .computeIfAbsent(new PartitionId(mark.tableId(), mark.partition()), _ -> new TreeMap<>())
-                    .merge(Position.epoch(mark.position()), mark.position(), Math::max);
+            histories
+                    .computeIfAbsent(historyId, _ -> new TreeMap<>(IN_ORDER))
+                    .merge(
+                            new Epoch(mark.tableId(), mark.partition(), Position.epoch(mark.position())),
+                            new Highest(mark, lastRow),
+                            HIGHER);
         }
     }
 }

@@ -7,7 +7,9 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.WriteAck;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TokenSetTest {
@@ -39,6 +41,34 @@ class TokenSetTest {
         tokens.add(Token.of(List.of(new Cut(1, cut, 1, Floors.NONE))), Level.ACCEPTED);
 
         assertThat(positions()).containsExactly(Position.of(1, 7), Position.of(3, 2));
+    }
+
+    @Test
+    void oneHistoryNeverStandsInForAnother() {
+        Token row = Token.of(1, 0, Position.of(2, 5)).inHistory(7);
+        Token start = Token.of(1, 0, Position.of(3, 0));
+        tokens.add(row);
+        tokens.add(new WriteAck(Level.REPLICATED, 1, 0, Position.of(2, 9), 1, false, 8));
+        tokens.add(start.inHistory(7).withLastRows(List.of(Position.of(2, 6))));
+        tokens.add(start.inHistory(8).withLastRows(List.of(Position.of(2, 10))));
+        TokenSet again = new TokenSet();
+        again.add(Token.parse(tokens.token().toString()));
+
+        Map<Long, Token> parts = again.token().byHistory();
+
+        assertThat(parts).containsOnlyKeys(7L, 8L);
+        assertThat(parts.get(7L).marks())
+                .containsExactly(row.marks().getFirst(), start.marks().getFirst());
+        assertThat(parts.get(7L).lastRows().values()).containsExactly(Position.of(2, 6));
+        assertThat(parts.get(8L).lastRows().values()).containsExactly(Position.of(2, 10));
+    }
+
+    @Test
+    void theHighestCountOfDeletesIsKept() {
+        tokens.add(Token.of(1, 0, Position.of(1, 1)).withDeleteCounts(Map.of(1L, 3)));
+        tokens.add(Token.of(1, 0, Position.of(1, 2)).withDeleteCounts(Map.of(1L, 2)));
+
+        assertThat(tokens.token().deleteCounts()).isEqualTo(Map.of(1L, 3));
     }
 
     private void add(Level level, int epoch, long index) {

@@ -3,7 +3,9 @@ package io.tidewater.core;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A position that was only accepted may have been lost, so it must be checked against its epoch's surviving end
  * before it is compared with any other. A restore can also lose a start record and none of the rows before it, so beside
  * such a position a token has that of the {@linkplain #lastRows last row}.
+ *
+ * <p>Two clusters that go on from one copy of the store can give one position to different rows. So each mark and cut has the
+ * ID of its <em>history</em>, which every first start and every restore draws at random, like a timeline's in PostgreSQL.
  */
 public final class Token {
     /** One position in one partition. */
@@ -26,8 +31,20 @@ public final class Token {
     /** In place of a last row that nobody could name. */
     public static final long UNKNOWN = -1;
 
-    /** @param lastRows one for each of {@link #starts}, or none at all */
-    private record Content(List<Mark> marks, List<Cut> cuts, List<Long> lastRows, boolean onlyCovers) {}
+    /** In place of the history's ID in a token that a release before 0.5.0 has made, or that its Java client has passed on. */
+    public static final long NO_HISTORY = 0;
+
+    /**
+     * @param lastRows one for each of {@link #starts}, or none at all
+     * @param histories one for each mark and then for each cut, or none at all
+     */
+    record Content(
+            List<Mark> marks,
+            List<Cut> cuts,
+            List<Long> lastRows,
+            boolean onlyCovers,
+            List<Long> histories,
+            Map<Long, Integer> deleteCounts) {}
 
     // Each form is made when it is first needed, since thousands of answers may share a token that nobody looks into.
     private volatile @Nullable Content content;
@@ -35,11 +52,11 @@ public final class Token {
     private volatile @Nullable String text;
 
     public Token(List<Mark> marks, List<Cut> cuts) {
-        this(marks, cuts, List.of(), false);
+        this(new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), false, List.of(), Map.of()));
     }
 
-    private Token(List<Mark> marks, List<Cut> cuts, List<Long> lastRows, boolean onlyCovers) {
-        content = new Content(List.copyOf(marks), List.copyOf(cuts), lastRows, onlyCovers);
+    private Token(Content content) {
+        this.content = content;
     }
 
     private Token(byte[] bytes) {
@@ -112,7 +129,7 @@ public final class Token {
 
     /** By start record, the position of its partition's last row before it, or {@link Position#NONE}. Some may be missing. */
     public Map<Mark, Long> lastRows() {
-        List<Long> rows = listedLastRows();
+        List<Long> rows = content().lastRows;
         List<Mark> starts = rows.isEmpty() ? List.of() : starts();
         Map<Mark, Long> known = new HashMap<>();
         for (int index = 0; index < rows.size(); index++) {
@@ -125,17 +142,22 @@ public final class Token {
 
     /** @param rows for each of {@link #starts}, its last row or {@link #UNKNOWN} */
     public Token withLastRows(List<Long> rows) {
-        return new Token(
-                marks(),
-                cuts(),
-                rows.stream().allMatch(row -> row == UNKNOWN) ? List.of() : List.copyOf(rows),
-                onlyCovers());
+        Content old = content();
+        return new Token(new Content(
+                old.marks, old.cuts, noneIfAll(UNKNOWN, rows), old.onlyCovers, old.histories, old.deleteCounts));
+    }
+
+    /** The same with those of these {@link #lastRows} that are of its own start records. */
+    public Token withLastRows(Map<Mark, Long> rows) {
+        return withLastRows(starts().stream()
+                .map(start -> rows.getOrDefault(start, UNKNOWN))
+                .toList());
     }
 
     /** The same rows, with the given {@link #lastRows} in place of their start records. */
     public Token withoutStarts(Map<Mark, Long> lastRows) {
         ToLongFunction<Mark> lowered = mark -> lastRows.getOrDefault(mark, mark.position());
-        return new Token(
+        return withPositions(
                 marks().stream()
                         .map(mark -> new Mark(mark.tableId(), mark.partition(), lowered.applyAsLong(mark)))
                         .toList(),
@@ -145,8 +167,79 @@ public final class Token {
                                 .mapToLong(lowered)
                                 .toArray()))
                         .toList(),
-                List.of(),
-                onlyCovers());
+                content().histories);
+    }
+
+    /** The same positions, as those of one history. */
+    public Token inHistory(long historyId) {
+        List<Long> all = Collections.nCopies(marks().size() + cuts().size(), historyId);
+        return content().histories.equals(all) ? this : inHistories(all);
+    }
+
+    /** @param historyIds one for each mark and then for each cut */
+    public Token inHistories(List<Long> historyIds) {
+        Content old = content();
+        return new Token(new Content(
+                old.marks,
+                old.cuts,
+                old.lastRows,
+                old.onlyCovers,
+                noneIfAll(NO_HISTORY, historyIds),
+                old.deleteCounts));
+    }
+
+    /** Whether it names no history but this one. */
+    public boolean isOfHistory(long historyId) {
+        for (long named : content().histories) {
+            if (named != historyId && named != NO_HISTORY) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Its parts by their history's ID. Only a token that was merged across a restore has several. */
+    public Map<Long, Token> byHistory() {
+        List<Long> histories = content().histories;
+        Map<Long, Token> parts = new LinkedHashMap<>();
+        if (histories.stream().distinct().count() <= 1) {
+            return Map.of(histories.isEmpty() ? NO_HISTORY : histories.getFirst(), this);
+        }
+        histories.forEach(historyId -> parts.computeIfAbsent(historyId, this::partIn));
+        return parts;
+    }
+
+    private Token partIn(long historyId) {
+        Content whole = content();
+        List<Mark> marks = new ArrayList<>();
+        List<Cut> cuts = new ArrayList<>();
+        List<Long> lastRows = new ArrayList<>();
+        // Two histories can have one start record after different rows, so last rows go by their place in the list.
+        int nextRow = 0;
+        for (int entry = 0; entry < whole.histories.size(); entry++) {
+            int cut = entry - whole.marks.size();
+            Token one =
+                    cut < 0 ? new Token(List.of(whole.marks.get(entry)), List.of()) : of(List.of(whole.cuts.get(cut)));
+            int firstRow = nextRow;
+            nextRow += whole.lastRows.isEmpty() ? 0 : one.starts().size();
+            if (whole.histories.get(entry) == historyId) {
+                marks.addAll(one.marks());
+                cuts.addAll(one.cuts());
+                lastRows.addAll(whole.lastRows.subList(firstRow, nextRow));
+            }
+        }
+        return withPositions(marks, cuts, List.of()).withLastRows(lastRows).inHistory(historyId);
+    }
+
+    /** By table ID, how many of the table's DELETE statements count at its cut. A table that is not listed has none. */
+    public Map<Long, Integer> deleteCounts() {
+        return content().deleteCounts;
+    }
+
+    public Token withDeleteCounts(Map<Long, Integer> counts) {
+        Content old = content();
+        return new Token(
+                new Content(old.marks, old.cuts, old.lastRows, old.onlyCovers, old.histories, Map.copyOf(counts)));
     }
 
     /** Whether it may lie beyond the batch that it stands for. It then serves to wait and to read after, but names no cut. */
@@ -156,11 +249,23 @@ public final class Token {
 
     /** The same positions in a token that {@link #onlyCovers}. */
     public Token asCovering() {
-        return new Token(marks(), cuts(), listedLastRows(), true);
+        Content old = content();
+        return new Token(new Content(old.marks, old.cuts, old.lastRows, true, old.histories, old.deleteCounts));
     }
 
-    List<Long> listedLastRows() {
-        return content().lastRows();
+    /** It has no last rows. */
+    private Token withPositions(List<Mark> marks, List<Cut> cuts, List<Long> histories) {
+        return new Token(
+                new Content(List.copyOf(marks), List.copyOf(cuts), List.of(), onlyCovers(), histories, deleteCounts()));
+    }
+
+    private static List<Long> noneIfAll(long absent, List<Long> values) {
+        for (long value : values) {
+            if (value != absent) {
+                return List.copyOf(values);
+            }
+        }
+        return List.of();
     }
 
     /** The same, read and checked now. */
@@ -182,7 +287,7 @@ public final class Token {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Token token && content().equals(token.content());
+        return other == this || (other instanceof Token token && content().equals(token.content()));
     }
 
     @Override
@@ -190,7 +295,7 @@ public final class Token {
         return content().hashCode();
     }
 
-    private Content content() {
+    Content content() {
         Content known = content;
         if (known == null) {
             known = TokenText.fromBytes(bytes()).content();

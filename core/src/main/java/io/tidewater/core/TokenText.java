@@ -5,7 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The text of a token: URL-safe base64, without padding, of these bytes.
@@ -15,8 +19,10 @@ import java.util.List;
  * varint marks,  each: i64 table, varint partition, position
  * varint cuts,   each: i64 table, varint schema version, i64 retention floor, varint partitions, position...
  * if any cut has floors, or flags follow, for each cut: varint floors, each: i64 time, a position for each partition
- * unless it is 0, u8 flags: 1 if last rows follow, 2 if the token only covers its rows
+ * unless it is 0, u8 flags: 1 if last rows follow, 2 if the token only covers its rows, 4 if histories follow, 8 if DELETEs do
  * for each start record among the marks and cuts: the position of its last row, or its own if not known
+ * until all marks and cuts have their history: varint how many of them in a row, i64 history ID
+ * varint tables with DELETEs, each: i64 table, varint count
  * u32 CRC32C of all before it
  * </pre>
  *
@@ -27,13 +33,19 @@ final class TokenText {
     private static final int VERSION = 1;
     private static final int HAS_LAST_ROWS = 1;
     private static final int ONLY_COVERS = 2;
+    private static final int HAS_HISTORIES = 4;
+    private static final int HAS_DELETE_COUNTS = 8;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private TokenText() {}
 
     static byte[] toBytes(Token token) {
-        List<Long> lastRows = token.listedLastRows();
-        int flags = (lastRows.isEmpty() ? 0 : HAS_LAST_ROWS) | (token.onlyCovers() ? ONLY_COVERS : 0);
+        List<Long> lastRows = token.content().lastRows();
+        List<Long> histories = token.content().histories();
+        int flags = (lastRows.isEmpty() ? 0 : HAS_LAST_ROWS)
+                | (token.onlyCovers() ? ONLY_COVERS : 0)
+                | (histories.isEmpty() ? 0 : HAS_HISTORIES)
+                | (token.deleteCounts().isEmpty() ? 0 : HAS_DELETE_COUNTS);
         boolean hasFloors = false;
         int cutBytes = 0;
         for (Cut cut : token.cuts()) {
@@ -41,7 +53,11 @@ final class TokenText {
             cutBytes +=
                     (32 + 10 * cut.partitionCount()) * (1 + cut.floors().all().size());
         }
-        ByteBuffer out = ByteBuffer.allocate(16 + 32 * token.marks().size() + cutBytes + 10 * lastRows.size());
+        ByteBuffer out = ByteBuffer.allocate(24
+                + 32 * token.marks().size()
+                + cutBytes
+                + 10 * lastRows.size()
+                + 13 * (histories.size() + token.deleteCounts().size()));
         out.put((byte) VERSION);
         putVarint(out, token.marks().size());
         for (Token.Mark mark : token.marks()) {
@@ -71,6 +87,11 @@ final class TokenText {
         for (int index = 0; index < starts.size(); index++) {
             long row = lastRows.get(index);
             putPosition(out, row == Token.UNKNOWN ? starts.get(index).position() : row);
+        }
+        putHistories(out, histories);
+        if ((flags & HAS_DELETE_COUNTS) != 0) {
+            putVarint(out, token.deleteCounts().size());
+            new TreeMap<>(token.deleteCounts()).forEach((tableId, count) -> putVarint(out.putLong(tableId), count));
         }
         out.putInt(checksum(out.array(), out.position()));
         return Arrays.copyOf(out.array(), out.position());
@@ -132,10 +153,41 @@ final class TokenText {
         int flags = in.hasRemaining() ? in.get() : 0;
         Token bare = new Token(marks, cuts);
         Token token = (flags & ONLY_COVERS) == 0 ? bare : bare.asCovering();
-        return (flags & HAS_LAST_ROWS) != 0
-                ? token.withLastRows(
-                        token.starts().stream().map(start -> lastRow(start, in)).toList())
-                : token;
+        if ((flags & HAS_LAST_ROWS) != 0) {
+            token = token.withLastRows(
+                    token.starts().stream().map(start -> lastRow(start, in)).toList());
+        }
+        if ((flags & HAS_HISTORIES) != 0) {
+            token = token.inHistories(histories(in, marks.size() + cuts.size()));
+        }
+        return (flags & HAS_DELETE_COUNTS) == 0 ? token : token.withDeleteCounts(deleteCounts(in));
+    }
+
+    private static void putHistories(ByteBuffer out, List<Long> histories) {
+        int first = 0;
+        for (int next = 1; next <= histories.size(); next++) {
+            if (next == histories.size() || !histories.get(next).equals(histories.get(first))) {
+                putVarint(out, next - first);
+                out.putLong(histories.get(first));
+                first = next;
+            }
+        }
+    }
+
+    private static List<Long> histories(ByteBuffer in, int count) {
+        List<Long> histories = new ArrayList<>(count);
+        while (histories.size() < count) {
+            histories.addAll(Collections.nCopies((int) varint(in, count - histories.size()), in.getLong()));
+        }
+        return histories;
+    }
+
+    private static Map<Long, Integer> deleteCounts(ByteBuffer in) {
+        Map<Long, Integer> counts = new HashMap<>();
+        for (long left = varint(in, in.remaining()); left > 0; left--) {
+            counts.put(in.getLong(), (int) varint(in, Integer.MAX_VALUE));
+        }
+        return counts;
     }
 
     private static long lastRow(Token.Mark start, ByteBuffer in) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -23,6 +24,28 @@ class TokenTest {
         assertThat(MIXED.toString()).matches("[A-Za-z0-9_-]+");
         assertThat(Token.parse(MIXED.toString())).isEqualTo(MIXED);
         assertThat(Token.of(Long.MAX_VALUE, 17, Position.of(1, 40)).toString()).hasSizeLessThan(32);
+    }
+
+    @Test
+    void anAckWithItsHistoryStaysShort() {
+        Token token = Token.of(Long.MAX_VALUE, 17, Position.of(1, 40)).inHistory(Long.MAX_VALUE);
+
+        assertThat(token.toString()).hasSizeLessThan(40);
+        assertThat(Token.parse(token.toString()).byHistory()).containsOnlyKeys(Long.MAX_VALUE);
+    }
+
+    /** Release 0.4.0 reads up to the last rows, passes over flags that it does not know, and writes what it has read. */
+    @Test
+    void historiesAndDeleteCountsComeAfterAllThatEarlierClientsRead() {
+        Token old = MIXED.withLastRows(List.of(Position.NONE));
+        Token token = old.inHistories(List.of(5L, 6L)).withDeleteCounts(Map.of(42L, 300));
+        byte[] read = Arrays.copyOf(token.bytes(), old.bytes().length - 4);
+        read[read.length - 3] &= 3;
+
+        assertThat(old.bytes()).startsWith(read);
+        assertThat(Token.parse(token.toString())).isEqualTo(token);
+        assertThat(Token.parse(old.toString()).byHistory()).containsOnlyKeys(Token.NO_HISTORY);
+        assertThat(Token.parse(old.toString()).deleteCounts()).isEmpty();
     }
 
     @Test
@@ -74,7 +97,9 @@ class TokenTest {
     @Test
     void nonsenseWithAValidChecksumIsRefusedOrRead() {
         SplittableRandom random = new SplittableRandom(3);
-        byte[] valid = Base64.getUrlDecoder().decode(MIXED.toString());
+        byte[] valid = MIXED.inHistories(List.of(5L, 6L))
+                .withDeleteCounts(Map.of(42L, 1))
+                .bytes();
         for (int round = 0; round < 20_000; round++) {
             byte[] bytes = valid.clone();
             for (int change = 0; change < 3; change++) {

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first page of a result: a byte that says which parts of the head follow, those parts, the batches and the cursor.
+ * The first page of a result: a byte that says which parts of the head follow, those parts, the batches, the cursor and a write's history ID.
  * Columns and cut are left out if they are those of the connection's previous page.
  */
 final class PageCodec implements Codec<QueryPage> {
@@ -54,15 +54,27 @@ final class PageCodec implements Codec<QueryPage> {
             Fields.writeBytes(out, Records.toBytes(head.behind()));
         }
         if (head.write() != null) {
-            WriteAck.CODEC.encode(head.write(), out);
+            head.write().writeHead(out);
         }
         Fields.writeList(out, page.batches(), PageCodec::writeBatch);
         out.writeLong(page.cursor());
+        if (head.write() != null) {
+            out.writeLong(head.write().historyId());
+        }
     }
 
     @Override
     public QueryPage decode(ByteBuf in) {
-        return new QueryPage(readHead(in), Fields.readList(in, PageCodec::readBatch), in.readLong());
+        QueryPage.Head head = readHead(in);
+        List<ColumnBatch> batches = Fields.readList(in, PageCodec::readBatch);
+        long cursor = in.readLong();
+        WriteAck write = head.write();
+        return new QueryPage(
+                write == null
+                        ? head
+                        : new QueryPage.Head(head.columns(), head.cut(), head.behind(), write.withTail(in)),
+                batches,
+                cursor);
     }
 
     @Override
@@ -82,7 +94,7 @@ final class PageCodec implements Codec<QueryPage> {
                 requireNonNull(columns),
                 requireNonNull(cut),
                 (parts & BEHIND) == 0 ? List.of() : List.of(Records.fromBytes(Fields.readBytes(in), Laggard[].class)),
-                (parts & WRITE) == 0 ? null : WriteAck.CODEC.decode(in));
+                (parts & WRITE) == 0 ? null : WriteAck.readHead(in));
     }
 
     private static void writeColumn(ByteBuf out, ResultColumn column) {

@@ -67,7 +67,7 @@ class QueryCodecsTest {
                 COLUMNS,
                 cut(5),
                 List.of(new Laggard("t", 1, 20, "slow")),
-                new WriteAck(Level.DURABLE, 1, 2, 3, 4, true));
+                new WriteAck(Level.DURABLE, 1, 2, 3, 4, true, 5));
         QueryPage page = new QueryPage(head, List.of(), 9);
 
         assertThat(receiver.decode(encode(sender, page))).isEqualTo(page);

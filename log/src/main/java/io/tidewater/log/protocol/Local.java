@@ -2,7 +2,9 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.log.replica.Backlog;
 import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.cluster.History;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** What every part of one node's protocol shares. */
@@ -10,6 +12,7 @@ record Local(
         String nodeId,
         long runId,
         LongSupplier stateVersion,
+        Supplier<History> history,
         Limits limits,
         Surroundings world,
         RandomGenerator random,

@@ -20,6 +20,7 @@ import io.tidewater.log.wal.Disk;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.Original;
@@ -82,6 +83,7 @@ public final class LogNode {
                 nodeId,
                 runId,
                 this::stateVersion,
+                this::history,
                 limits,
                 world,
                 random,
@@ -438,5 +440,9 @@ public final class LogNode {
             reportedCaughtUp = caughtUp;
             local.world().reportCaughtUp(caughtUp);
         }
+    }
+
+    private History history() {
+        return partitions.state().history();
     }
 }

@@ -17,8 +17,16 @@ import java.util.stream.Stream;
  * @param tables by ID, with the dropped ones that can still be brought back. Clients see only the {@link #liveTables}
  */
 public record ClusterState(
-        long version, long incarnation, Map<String, Member> members, Map<Long, TablePlacement> tables) {
+        long version,
+        long incarnation,
+        Map<String, Member> members,
+        Map<Long, TablePlacement> tables,
+        History history) {
     public static final ClusterState UNKNOWN = new ClusterState(0, 0, Map.of(), Map.of());
+
+    public ClusterState(long version, long incarnation, Map<String, Member> members, Map<Long, TablePlacement> tables) {
+        this(version, incarnation, members, tables, History.NONE);
+    }
 
     /** Names are compared without regard to case. Tables, views and indexes share one namespace. */
     public Optional<TablePlacement> findTable(String name) {
