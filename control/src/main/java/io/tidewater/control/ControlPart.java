@@ -129,7 +129,7 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        Joining joining = new Joining(context, self.nativeAddress(), store, tables, voters);
+        Joining joining = new Joining(context, store, tables, voters);
         CompletableFuture<Identity> seated = joining.proved();
         RecordCheck recordCheck = new RecordCheck(store, self);
         Member member = voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER);
@@ -164,7 +164,7 @@ public final class ControlPart implements AutoCloseable {
         // The first listener, so the folder has its ID before any log takes a row.
         link.subscribe(state -> joining.joined(link.clusterId(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
-        link.start(seated, joining.joinedAt());
+        link.start(seated, joining.folder());
         joining.disproved().thenRun(link::abandon);
         joining.start(link::hearsController);
         context.metrics()

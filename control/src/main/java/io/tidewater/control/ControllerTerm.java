@@ -115,6 +115,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 inDoubt,
                 this,
                 nowMillis());
+        controller.noteVoterAddresses(around.context().settings().get(ControlSettings.VOTERS));
         around.acquaintances().downSinceMillis().forEach(controller::noteDownSince);
         LeaderWatch.Loss predecessor = term.predecessor();
         if (predecessor != null) {

@@ -5,6 +5,7 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.core.Deadline;
@@ -114,6 +115,55 @@ class NodeIdTest extends ClusterFixture {
         nodes.start("n4");
 
         assertStaysOut("n4", moved, "has a later folder");
+    }
+
+    @Test
+    void thatCopyStaysOutAtANewAddressTooAndTheMovedFolderCanMoveAgain() throws IOException {
+        startWithTable();
+        join("n4");
+        nodes.cutOff("n4").close();
+        nodes.saveDisk("n4");
+        join("n4");
+        long moved = nodes.runId("n4");
+        nodes.cutOff("n4").close();
+        Path current = Files.move(root.resolve("n4"), root.resolve("current"));
+
+        nodes.putBackDisk("n4");
+        nodes.start("n4");
+        assertStaysOut("n4", moved, "has a later folder");
+
+        nodes.cutOff("n4").close();
+        nodes.wipe("n4");
+        Files.move(current, root.resolve("n4"));
+        join("n4");
+    }
+
+    @Test
+    void aFolderOfRelease040BecomesCurrentByAStartAtItsAddress() throws IOException {
+        record MembershipOfRelease040(
+                long clusterId, String storeAddress, Map<String, String> aliases, long folderId, String joinedAt) {}
+        startWithTable();
+        join("n4");
+        Member before = nodes.current().members().get("n4");
+        nodes.kill("n4");
+        CheckedFile.write(
+                root.resolve("n4/membership"),
+                Records.toBytes(new MembershipOfRelease040(
+                        nodes.record().clusterId(),
+                        nodes.store.address(),
+                        Map.of(),
+                        before.folderId(),
+                        before.nativeAddress())));
+        nodes.machines.put("n4", "second boot");
+        nodes.advertised.put("n4", "127.0.0.1:" + TestPorts.take(1));
+        nodes.start("n4");
+        assertStaysOut("n4", before.runId(), "start it at that address");
+
+        nodes.kill("n4");
+        nodes.advertised.clear();
+        join("n4");
+        nodes.cutOff("n4").close();
+        join("n4");
     }
 
     @Test

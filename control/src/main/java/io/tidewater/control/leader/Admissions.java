@@ -32,10 +32,15 @@ final class Admissions {
 
     private final List<String> voters;
     private final NavigableMap<String, Applicant> applicants = new TreeMap<>();
+    private Map<String, String> voterAddresses = Map.of();
     private boolean logsDiscarded;
 
     Admissions(List<String> voters) {
         this.voters = voters;
+    }
+
+    void noteVoterAddresses(Map<String, String> addresses) {
+        voterAddresses = addresses;
     }
 
     void add(ControlProtocol.Registration registration, long nowMillis) {
@@ -57,7 +62,7 @@ final class Admissions {
     }
 
     /** What keeps this node out of a running cluster, if anything. */
-    static @Nullable String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
+    @Nullable String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
         Member applicant = registration.member();
         String misfit = misfit(registration, state.incarnation(), state.ledger());
         if (misfit != null) {
@@ -66,7 +71,7 @@ final class Admissions {
         if (hasLostId(registration, state)) {
             return LOST_ID.formatted(applicant.id());
         }
-        return Succession.obstacle(registration, state.members().get(applicant.id()), roster);
+        return Succession.obstacle(registration, state.members().get(applicant.id()), roster, voterAddresses.get(applicant.id()));
     }
 
     /** Why this node does not belong in that incarnation of that cluster, if it does not. */
@@ -190,7 +195,7 @@ final class Admissions {
     void admitInto(Draft draft, long incarnation, Roster roster) {
         fitting(incarnation, draft.ledger())
                 .filter(asked -> Succession.obstacle(
-                                asked, draft.members().get(asked.member().id()), roster)
+                                asked, draft.members().get(asked.member().id()), roster, voterAddresses.get(asked.member().id()))
                         == null)
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {

@@ -158,7 +158,7 @@ public final class Controller {
 
     /** The node hears that it is registered from the first sync after that has committed. */
     public Answer register(ControlProtocol.Registration registration) {
-        String obstacle = waitingFor != null ? null : Admissions.obstacle(registration, state, roster);
+        String obstacle = waitingFor != null ? null : admissions.obstacle(registration, state, roster);
         if (obstacle == null) {
             admissions.add(registration, nowMillis);
             planWanted = true;
@@ -222,6 +222,11 @@ public final class Controller {
     /** The node has been down since before this leadership. */
     public void noteDownSince(String nodeId, long sinceMillis) {
         roster.noteDownSince(nodeId, sinceMillis);
+    }
+
+    /** By ID, the native addresses that this leader's {@code cluster.voters} gives. */
+    public void noteVoterAddresses(Map<String, String> addresses) {
+        admissions.noteVoterAddresses(addresses);
     }
 
     public void answered(Member member, Report report) {

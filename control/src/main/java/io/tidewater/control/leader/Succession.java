@@ -1,5 +1,6 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
 import io.tidewater.control.protocol.ControlProtocol.Registration;
 import io.tidewater.spi.cluster.Member;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,21 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
     private Succession() {}
 
-    /** What keeps the ID from this run, if anything. */
-    static @Nullable String obstacle(Registration registration, @Nullable Member holder, Roster roster) {
+    /**
+     * What keeps the ID from this run, if anything.
+     *
+     * @param voterAddress where the leader's {@code cluster.voters} has this node, if it is a voter
+     */
+    static @Nullable String obstacle(
+            Registration registration, @Nullable Member holder, Roster roster, @Nullable String voterAddress) {
         Member run = registration.member();
         if (holder == null || holder.state() == Member.State.GONE || !isRival(run, holder)) {
             return null;
         }
         String other = "the other node called %s, at %s,".formatted(holder.id(), holder.nativeAddress());
-        if (hasOlderFolder(registration, holder)) {
-            return "an operator, since %s has a later folder; stop this one, or to go on without that folder, stop the other and declare it gone"
-                    .formatted(other);
+        if (isStale(registration, holder) && !isOwnDisk(registration, holder, voterAddress)) {
+            return "an operator, since %s has a later folder or has left no record in this one; stop this one, or start it at that address if it is that node's own disk, or to go on without the other folder, stop that node and run `tidewater cluster declare-gone %s --confirm`"
+                    .formatted(other, holder.id());
         }
         if (registration.claim().wasTaken() || isTaken(registration, holder, roster)) {
             return "an operator, since %s was running when this one started; stop this one, or to replace the other, stop that and start this one again"
@@ -51,14 +57,25 @@ final class Succession {
                 && (!hasEnded(holder, run) || (holder.place().isEmpty() && holder.folderId() != run.folderId()));
     }
 
-    /** Another folder has had the ID since this one, or a copy of this one has taken it to another address. */
-    private static boolean hasOlderFolder(Registration registration, Member holder) {
+    /** A folder is current if the holder ran from it. One that has been used otherwise may lack rows that the holder acknowledged. */
+    private static boolean isStale(Registration registration, Member holder) {
+        boolean isEmpty = !hasJoined(registration) && registration.logIncarnation() == 0;
+        return !isEmpty && !registration.claim().folder().runIds().contains(holder.runId());
+    }
+
+    /**
+     * Whether a stale folder passes for the holder's own disk after a rollback or an upgrade. It must be at the holder's address. An
+     * upgraded voter may also be where the operator has moved it in {@code cluster.voters}.
+     */
+    private static boolean isOwnDisk(Registration registration, Member holder, @Nullable String voterAddress) {
         Member run = registration.member();
-        String joinedAt = registration.shownInVersion() != 0
-                ? run.nativeAddress()
-                : registration.claim().joinedAt();
-        boolean isLeftBehind =
-                run.nativeAddress().equals(joinedAt) && !holder.nativeAddress().equals(joinedAt);
-        return joinedAt != null && (holder.folderId() != run.folderId() || isLeftBehind);
+        boolean isUpgraded = registration.claim().folder().joined() != Joined.WITH_RECORDED_RUN;
+        boolean isInPlace = run.nativeAddress().equals(holder.nativeAddress())
+                || (isUpgraded && run.nativeAddress().equals(voterAddress));
+        return isInPlace && (run.folderId() == holder.folderId() || !hasJoined(registration));
+    }
+
+    private static boolean hasJoined(Registration registration) {
+        return registration.shownInVersion() != 0 || registration.claim().folder().joined() != Joined.NEVER;
     }
 }

@@ -136,8 +136,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 });
     }
 
-    /** @param joinedAt see {@link ControlProtocol.Claim#joinedAt} */
-    public void start(CompletableFuture<Identity> mayRegister, @Nullable String joinedAt) {
+    public void start(CompletableFuture<Identity> mayRegister, ControlProtocol.Folder folder) {
         peers.serve(ControlProtocol.SYNC_WITH_DETOURS, this::sync);
         peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
@@ -147,7 +146,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         peers.serve(
                 ControlProtocol.HEARSAY, (known, _) -> CompletableFuture.supplyAsync(() -> newsFor(known), applier));
         applier.execute(this::askAround);
-        registrar.start(mayRegister, joinedAt);
+        registrar.start(mayRegister, folder);
         renewer.start();
     }
 

@@ -56,8 +56,8 @@ final class Registrar {
         everyMillis = isVoter ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
     }
 
-    void start(CompletableFuture<Identity> mayRegister, @Nullable String joinedAt) {
-        mayRegister.thenAcceptAsync(identity -> register(identity, joinedAt, nowMillis()), thread);
+    void start(CompletableFuture<Identity> mayRegister, ControlProtocol.Folder folder) {
+        mayRegister.thenAcceptAsync(identity -> register(identity, folder, nowMillis()), thread);
     }
 
     /** What the last attempt was told to wait for. */
@@ -65,7 +65,7 @@ final class Registrar {
         return waitingFor;
     }
 
-    private void register(Identity atStart, @Nullable String joinedAt, long sinceMillis) {
+    private void register(Identity atStart, ControlProtocol.Folder folder, long sinceMillis) {
         ControlState known = run.published();
         CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
         try {
@@ -75,7 +75,7 @@ final class Registrar {
                         logIncarnation.getAsLong(),
                         atStart.memberOf(known),
                         known.version(),
-                        new ControlProtocol.Claim(joinedAt, nowMillis() - sinceMillis, wasTaken));
+                        new ControlProtocol.Claim(folder, nowMillis() - sinceMillis, wasTaken));
                 attempt = voters.ask(ControlProtocol.REGISTER, registration, ANSWER_MILLIS)
                         .thenAccept(this::heed);
             }
@@ -84,7 +84,7 @@ final class Registrar {
         }
         long pauseMillis = run.isInformed() ? Math.max(500, everyMillis) : everyMillis;
         attempt.thenRun(() ->
-                thread.schedule(() -> register(atStart, joinedAt, sinceMillis), pauseMillis, TimeUnit.MILLISECONDS));
+                thread.schedule(() -> register(atStart, folder, sinceMillis), pauseMillis, TimeUnit.MILLISECONDS));
     }
 
     private void heed(Answer answer) {

@@ -73,13 +73,24 @@ public final class ControlProtocol {
     /**
      * What decides whether a run may take its node's ID from another.
      *
-     * @param joinedAt the native address at which its folder was last a member, or null if it never was. It is empty if the
-     *     folder does not say
      * @param askingMillis for how long the run has been asking
      * @param wasTaken whether any leader has given it {@link Answer.Verdict#TAKEN}
      */
-    public record Claim(@Nullable String joinedAt, long askingMillis, boolean wasTaken) {
-        public static final Claim NEW = new Claim(null, 0, false);
+    public record Claim(Folder folder, long askingMillis, boolean wasTaken) {
+        public static final Claim NEW = new Claim(Folder.EMPTY, 0, false);
+    }
+
+    /** @param runIds the runs that have asked to register from a folder, from the last that it knows to have been a member */
+    public record Folder(Joined joined, List<Long> runIds) {
+        public static final Folder EMPTY = new Folder(Joined.NEVER, List.of());
+
+        public enum Joined {
+            /** Or its file {@code membership} is missing or damaged. */
+            NEVER,
+            /** Only under releases up to 0.4.0, which did not record their runs. */
+            BEFORE_UPGRADE,
+            WITH_RECORDED_RUN
+        }
     }
 
     /** {@code incarnation} is that of the sender's state, or 0 if it has none. */

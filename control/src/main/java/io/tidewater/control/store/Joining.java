@@ -1,5 +1,6 @@
 package io.tidewater.control.store;
 
+import java.io.UncheckedIOException;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
@@ -49,8 +50,7 @@ public final class Joining implements AutoCloseable {
     private final Peers peers;
     private final StoreProof proof;
     private final MembershipFile file;
-    private final String address;
-    private final long folderId;
+    private final long runId;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
@@ -79,19 +79,16 @@ public final class Joining implements AutoCloseable {
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    /** @param address the native one that this run registers */
     public Joining(
             NodeContext context,
-            String address,
             ObjectStore store,
             Supplier<DurableTables> tables,
             List<String> voters) {
         this.tables = tables;
         this.store = store;
-        this.address = address;
+        this.runId = context.runId();
         this.file = new MembershipFile(context.directory());
-        this.kept = file.read();
-        this.folderId = isNew() ? context.runId() : kept.folderId();
+        this.kept = file.read().withRun(runId);
         this.voters = voters;
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
@@ -130,12 +127,11 @@ public final class Joining implements AutoCloseable {
 
     /** See {@link Member#folderId}. */
     public long folderId() {
-        return folderId;
+        return kept.folderId();
     }
 
-    /** See {@link ControlProtocol.Claim#joinedAt}. */
-    public @Nullable String joinedAt() {
-        return isNew() ? null : Objects.requireNonNullElse(kept.joinedAt(), "");
+    public ControlProtocol.Folder folder() {
+        return kept.toFolder();
     }
 
     /**
@@ -169,7 +165,7 @@ public final class Joining implements AutoCloseable {
             doubts.release();
         }
         MembershipFile.Content content =
-                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), folderId, address);
+                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), kept.folderId(), runId, List.of());
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;
@@ -187,7 +183,7 @@ public final class Joining implements AutoCloseable {
         while (!proved.isDone()) {
             try {
                 Identity identity = prove();
-                forgetOtherAddress();
+                recordRun();
                 peers.belongTo(identity.clusterId());
                 recordedIncarnation = identity.incarnation();
                 proved.complete(identity);
@@ -246,17 +242,13 @@ public final class Joining implements AutoCloseable {
         }
     }
 
-    /** The controller may register this run and never reach it. Back at its old address, the folder must not pass for a copy left there. */
-    private void forgetOtherAddress() {
-        if (kept.joinedAt() != null && !kept.joinedAt().equals(address)) {
-            MembershipFile.Content content = kept.withoutAddress();
-            file.write(content);
-            kept = content;
+    /** A full disk must not keep the node out. Without the record its folder is stale, and so only bound to its address. */
+    private void recordRun() {
+        try {
+            file.write(kept);
+        } catch (UncheckedIOException e) {
+            LOG.warn("This run registers without a record of it in the node's folder", e);
         }
-    }
-
-    private boolean isNew() {
-        return kept.equals(MembershipFile.Content.NONE);
     }
 
     private boolean hasProof() {

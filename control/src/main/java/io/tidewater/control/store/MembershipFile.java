@@ -1,5 +1,9 @@
 package io.tidewater.control.store;
 
+import io.tidewater.control.protocol.ControlProtocol.Folder;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.List;
 import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
@@ -10,25 +14,49 @@ import java.util.Map;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.jspecify.annotations.Nullable;
 
-/** Names a node's folder, the cluster that it belongs to, and the store that the node had proved when it joined. */
+/** Names a node's folder, its latest runs, the cluster that it belongs to, and the store that the node had proved when it joined. */
 final class MembershipFile {
     /**
-     * Release 0.3.0 kept only the first two.
+     * Release 0.3.0 kept only the first two, and 0.4.0 the first four.
      *
+     * @param storeAddress empty until the folder has joined
      * @param aliases see {@link StoreProof#aliases}
-     * @param folderId that of the first run that joined from this folder
-     * @param joinedAt the native address of the latest, unless a later run has asked to join at another
+     * @param folderId that of the first run that asked to register from this folder
+     * @param joinedRunId the last run that has seen itself registered, or 0
+     * @param laterRunIds those that have asked since. The controller may have registered one and never reached it
      */
     record Content(
             long clusterId,
             String storeAddress,
             @Nullable Map<String, String> aliases,
             long folderId,
-            @Nullable String joinedAt) {
-        static final Content NONE = new Content(0, "", Map.of(), 0, null);
+            long joinedRunId,
+            List<Long> laterRunIds) {
+        static final Content NONE = new Content(0, "", Map.of(), 0, 0, List.of());
 
-        Content withoutAddress() {
-            return new Content(clusterId, storeAddress, aliases, folderId, null);
+        /** Bounds the file in a crash loop. A folder that has forgotten a registered run only counts as stale. */
+        private static final int MAX_LATER_RUNS = 256;
+
+        Content {
+            laterRunIds = Objects.requireNonNullElse(laterRunIds, List.of());
+        }
+
+        Content withRun(long runId) {
+            List<Long> runIds = Stream.concat(Stream.of(runId), laterRunIds.stream())
+                    .limit(MAX_LATER_RUNS)
+                    .toList();
+            return new Content(
+                    clusterId, storeAddress, aliases, equals(NONE) ? runId : folderId, joinedRunId, runIds);
+        }
+
+        Folder toFolder() {
+            if (joinedRunId == 0) {
+                return new Folder(
+                        storeAddress.isEmpty() ? Folder.Joined.NEVER : Folder.Joined.BEFORE_UPGRADE, laterRunIds);
+            }
+            return new Folder(
+                    Folder.Joined.WITH_RECORDED_RUN,
+                    Stream.concat(laterRunIds.stream(), Stream.of(joinedRunId)).toList());
         }
     }
 

@@ -3,6 +3,9 @@ package io.tidewater.control.leader;
 import static io.tidewater.control.leader.Placements.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
+import io.tidewater.control.protocol.ControlProtocol.Folder;
+import java.util.Map;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol.Claim;
 import io.tidewater.control.protocol.ControlProtocol.Registration;
@@ -17,10 +20,12 @@ import org.junit.jupiter.api.Test;
 /** Which run gets a node's ID. The first one's folder has ID 0, as after an upgrade. The others never answer, so they are soon down. */
 class SuccessionTest {
     private static final long NEW_FOLDER = 7;
+    private static final Folder UPGRADED = new Folder(Joined.BEFORE_UPGRADE, List.of());
 
     private final Simulation cluster = new Simulation(1, 4, 0);
     private final Member first = cluster.nodes.get("n3").member;
     private final String home = first.nativeAddress();
+    private final Folder firstFolder = new Folder(Joined.WITH_RECORDED_RUN, List.of(first.runId()));
     private long lastRunId = first.runId();
 
     @BeforeEach
@@ -75,21 +80,22 @@ class SuccessionTest {
     @Test
     void aReplacedFolderStaysOutAtAnyAddressUntilItsSuccessorIsDeclaredGone() {
         replaceAt("elsewhere");
+        Folder successorsFolder = current();
         cluster.elect(100);
 
-        assertThat(getsId(run(home, 0), home)).isFalse();
-        assertThat(getsId(run(home, 0), "")).as("from release 0.3.0").isFalse();
-        assertThat(getsId(run("elsewhere", 0).at("another machine"), home)).isFalse();
+        assertThat(getsId(run(home, 0), firstFolder)).isFalse();
+        assertThat(getsId(run(home, 0), UPGRADED)).as("from release 0.3.0").isFalse();
+        assertThat(getsId(run("elsewhere", 0).at("another machine"), firstFolder)).isFalse();
 
         assertThat(cluster.request(new Command.DeclareGone("n3")).refusal()).isNull();
-        assertThat(getsId(run(home, 0), home)).isTrue();
-        assertThat(getsId(run("elsewhere", NEW_FOLDER), "elsewhere")).isFalse();
+        assertThat(getsId(run(home, 0), firstFolder)).isTrue();
+        assertThat(getsId(run("elsewhere", NEW_FOLDER), successorsFolder)).isFalse();
     }
 
     @Test
     void aReplacedFolderThatAsksWhileANewLeaderWaitsForTheRecordStaysOut() {
         Member successor = replaceAt("elsewhere");
-        Registration old = new Registration(run(home, 0), 0, Identity.UNKNOWN, 0, new Claim(home, 0, false));
+        Registration old = new Registration(run(home, 0), 0, Identity.UNKNOWN, 0, new Claim(firstFolder, 0, false));
 
         cluster.toLeader(leader -> {
             leader.awaitRecord(true);
@@ -118,56 +124,83 @@ class SuccessionTest {
     void aFolderGoesOnAfterARebootOrAMoveAndTheCopyThatItLeftBehindStaysOut() {
         stopFirst();
 
-        assertThat(getsId(run(home, 0).at("second boot"), "")).isTrue();
-        assertThat(getsId(run("elsewhere", 0), home)).isTrue();
-        assertThat(getsId(run(home, 0), home)).isFalse();
-        assertThat(getsId(run("elsewhere", 0).at("third boot"), home))
+        assertThat(getsId(run(home, 0).at("second boot"), UPGRADED)).isTrue();
+        Folder beforeMove = current();
+        assertThat(getsId(run("elsewhere", 0), beforeMove)).isTrue();
+        assertThat(getsId(run(home, 0), beforeMove)).isFalse();
+        assertThat(getsId(run("elsewhere", 0).at("third boot"), beforeMove))
                 .as("rolled back to before the move")
                 .isTrue();
-        assertThat(getsId(run(home, 0), "elsewhere")).as("moved back").isTrue();
+        assertThat(getsId(run(home, 0), current())).as("moved back").isTrue();
     }
 
-    /** The replaced one should stay out, but both have the ID 0, and neither says where it was a member. */
+    /** Both have the ID 0, and neither has recorded a run. */
     @Test
-    void expectedFailureOfAFolderThatWasReplacedBeforeFoldersHadIds() {
+    void aFolderThatWasReplacedBeforeFoldersHadIdsStaysOut() {
         stopFirst();
-        assertThat(getsId(run("elsewhere", 0), ""))
+        assertThat(getsId(run("elsewhere", 0), Folder.EMPTY)).as("its successor").isTrue();
+
+        assertThat(getsId(run(home, 0), UPGRADED)).isFalse();
+        assertThat(getsId(run("elsewhere", 0).at("second boot"), UPGRADED))
                 .as("its successor, upgraded")
                 .isTrue();
-
-        assertThat(getsId(run(home, 0), "")).isTrue();
+        assertThat(getsId(run(home, 0), UPGRADED)).isFalse();
     }
 
-    /** The copy should stay out, but it looks like the holder's own disk after a rollback and a move. */
+    /** As one of release 0.2.0, or after damage. */
     @Test
-    void expectedFailureOfACopyThatWasLeftBehindAndStartsAtANewAddress() {
+    void aFolderWithLogsAndNoRecordOfItsMembershipIsNotEmpty() {
+        Member successor = replaceAt("elsewhere");
+
+        ask(new Registration(run(home, 8), cluster.state().incarnation(), Identity.UNKNOWN));
+        assertThat(holder().runId()).isEqualTo(successor.runId());
+
+        Member own = run("elsewhere", 9).at("second boot");
+        ask(new Registration(own, cluster.state().incarnation(), Identity.UNKNOWN));
+        assertThat(holder().runId()).isEqualTo(own.runId());
+    }
+
+    @Test
+    void aCopyThatWasLeftBehindStaysOutAtANewAddress() {
         stopFirst();
-        assertThat(getsId(run("elsewhere", 0), home))
+        Folder beforeMove = current();
+        assertThat(getsId(run("elsewhere", 0), beforeMove))
                 .as("the folder that moved")
                 .isTrue();
 
-        assertThat(getsId(run("a third address", 0), home)).isTrue();
+        assertThat(getsId(run("a third address", 0), beforeMove)).isFalse();
+    }
+
+    @Test
+    void onlyAnUpgradedFolderFollowsTheVotersSettingToANewAddress() {
+        stopFirst();
+        cluster.toLeader(leader -> leader.noteVoterAddresses(Map.of("n3", "elsewhere")));
+
+        assertThat(getsId(run("a third address", 0), UPGRADED)).isFalse();
+        assertThat(getsId(run("elsewhere", 0), new Folder(Joined.WITH_RECORDED_RUN, List.of(-1L))))
+                .isFalse();
+        assertThat(getsId(run("elsewhere", 0), UPGRADED)).isTrue();
     }
 
     @Test
     void anEarlierFolderThatIsPutInTheHoldersOwnPlaceIsAnOldDisk() {
         replaceAt("elsewhere");
 
-        assertThat(getsId(run("elsewhere", 0), home)).isTrue();
+        assertThat(getsId(run("elsewhere", 0), firstFolder)).isTrue();
     }
 
     @Test
     void aProcessThatHasRunBesideTheHolderDoesNotGetTheIdInItsPause() {
         Member second = run("elsewhere", NEW_FOLDER);
         assertThat(ask(new Registration(second, 0, Identity.UNKNOWN)).verdict()).isEqualTo(Answer.Verdict.NONE);
-        assertThat(ask(new Registration(second, 0, Identity.UNKNOWN, 0, new Claim(null, 10_000, false)))
+        assertThat(ask(new Registration(second, 0, Identity.UNKNOWN, 0, new Claim(Folder.EMPTY, 10_000, false)))
                         .verdict())
                 .isEqualTo(Answer.Verdict.TAKEN);
         cluster.nodes.get("n3").condition = Simulation.Condition.PAUSED;
         cluster.elect(100);
         cluster.run(20_000);
 
-        ask(new Registration(second, 0, Identity.UNKNOWN, 0, new Claim(null, 40_000, true)));
+        ask(new Registration(second, 0, Identity.UNKNOWN, 0, new Claim(Folder.EMPTY, 40_000, true)));
 
         assertThat(holder().runId()).isEqualTo(first.runId());
         assertThat(holder().state()).isEqualTo(Member.State.DOWN);
@@ -190,9 +223,9 @@ class SuccessionTest {
         return new Member("n3", ++lastRunId, address, "", "", first.roles(), Member.State.UP, false, address, folderId);
     }
 
-    private boolean getsId(Member run, String joinedAt) {
+    private boolean getsId(Member run, Folder folder) {
         cluster.run(10_000);
-        ask(new Registration(run, 0, Identity.UNKNOWN, 0, new Claim(joinedAt, 0, false)));
+        ask(new Registration(run, 0, Identity.UNKNOWN, 0, new Claim(folder, 0, false)));
         return holder().runId() == run.runId();
     }
 
@@ -201,6 +234,11 @@ class SuccessionTest {
         cluster.register(registration, answers::add);
         cluster.run(10_000);
         return answers.getFirst();
+    }
+
+    /** The folder from which the holder ran. */
+    private Folder current() {
+        return new Folder(Joined.WITH_RECORDED_RUN, List.of(holder().runId()));
     }
 
     private Member holder() {

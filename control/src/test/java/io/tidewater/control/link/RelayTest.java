@@ -105,7 +105,7 @@ class RelayTest {
                 () -> 0,
                 new RecordCheck(new MemoryObjectStore(), member),
                 () -> false);
-        link.start(new CompletableFuture<>(), null);
+        link.start(new CompletableFuture<>(), ControlProtocol.Folder.EMPTY);
         opened.addAll(List.of(sockets, link));
         return new Node(sockets, member, link);
     }
