@@ -5,7 +5,6 @@ import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.core.Deadline;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

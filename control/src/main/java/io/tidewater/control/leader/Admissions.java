@@ -62,7 +62,8 @@ final class Admissions {
     }
 
     /** What keeps this node out of a running cluster, if anything. */
-    @Nullable String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
+    @Nullable
+    String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
         Member applicant = registration.member();
         String misfit = misfit(registration, state.incarnation(), state.ledger());
         if (misfit != null) {
@@ -71,7 +72,8 @@ final class Admissions {
         if (hasLostId(registration, state)) {
             return LOST_ID.formatted(applicant.id());
         }
-        return Succession.obstacle(registration, state.members().get(applicant.id()), roster, voterAddresses.get(applicant.id()));
+        return Succession.obstacle(
+                registration, state.members().get(applicant.id()), roster, voterAddresses.get(applicant.id()));
     }
 
     /** Why this node does not belong in that incarnation of that cluster, if it does not. */
@@ -195,7 +197,10 @@ final class Admissions {
     void admitInto(Draft draft, long incarnation, Roster roster) {
         fitting(incarnation, draft.ledger())
                 .filter(asked -> Succession.obstacle(
-                                asked, draft.members().get(asked.member().id()), roster, voterAddresses.get(asked.member().id()))
+                                asked,
+                                draft.members().get(asked.member().id()),
+                                roster,
+                                voterAddresses.get(asked.member().id()))
                         == null)
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {

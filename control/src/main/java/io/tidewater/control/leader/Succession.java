@@ -76,6 +76,7 @@ final class Succession {
     }
 
     private static boolean hasJoined(Registration registration) {
-        return registration.shownInVersion() != 0 || registration.claim().folder().joined() != Joined.NEVER;
+        return registration.shownInVersion() != 0
+                || registration.claim().folder().joined() != Joined.NEVER;
     }
 }

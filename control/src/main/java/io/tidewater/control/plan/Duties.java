@@ -32,7 +32,12 @@ public final class Duties {
     public static ClusterState show(ControlState state, ControlState last, ClusterState lastShown) {
         Map<String, Member> members =
                 state.members() == last.members() && state.ring() == last.ring() ? lastShown.members() : used(state);
-        return new ClusterState(state.version(), state.incarnation(), members, state.tables(), state.cluster().history());
+        return new ClusterState(
+                state.version(),
+                state.incarnation(),
+                members,
+                state.tables(),
+                state.cluster().history());
     }
 
     public static Member without(Member member, Member.Role role) {

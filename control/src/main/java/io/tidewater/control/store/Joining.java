@@ -1,6 +1,5 @@
 package io.tidewater.control.store;
 
-import java.io.UncheckedIOException;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
@@ -12,6 +11,7 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,11 +79,7 @@ public final class Joining implements AutoCloseable {
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    public Joining(
-            NodeContext context,
-            ObjectStore store,
-            Supplier<DurableTables> tables,
-            List<String> voters) {
+    public Joining(NodeContext context, ObjectStore store, Supplier<DurableTables> tables, List<String> voters) {
         this.tables = tables;
         this.store = store;
         this.runId = context.runId();
@@ -164,8 +160,8 @@ public final class Joining implements AutoCloseable {
             restarts.incrementAndGet();
             doubts.release();
         }
-        MembershipFile.Content content =
-                new MembershipFile.Content(clusterId, store.address(), proof.aliases(), kept.folderId(), runId, List.of());
+        MembershipFile.Content content = new MembershipFile.Content(
+                clusterId, store.address(), proof.aliases(), kept.folderId(), runId, List.of());
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;

@@ -1,16 +1,16 @@
 package io.tidewater.control.store;
 
 import io.tidewater.control.protocol.ControlProtocol.Folder;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.List;
 import io.tidewater.control.raft.CheckedFile;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,7 @@ final class MembershipFile {
             List<Long> runIds = Stream.concat(Stream.of(runId), laterRunIds.stream())
                     .limit(MAX_LATER_RUNS)
                     .toList();
-            return new Content(
-                    clusterId, storeAddress, aliases, equals(NONE) ? runId : folderId, joinedRunId, runIds);
+            return new Content(clusterId, storeAddress, aliases, equals(NONE) ? runId : folderId, joinedRunId, runIds);
         }
 
         Folder toFolder() {

@@ -3,17 +3,17 @@ package io.tidewater.control.leader;
 import static io.tidewater.control.leader.Placements.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
-import io.tidewater.control.protocol.ControlProtocol.Folder;
-import java.util.Map;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol.Claim;
+import io.tidewater.control.protocol.ControlProtocol.Folder;
+import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
 import io.tidewater.control.protocol.ControlProtocol.Registration;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.Identity;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +85,8 @@ class SuccessionTest {
 
         assertThat(getsId(run(home, 0), firstFolder)).isFalse();
         assertThat(getsId(run(home, 0), UPGRADED)).as("from release 0.3.0").isFalse();
-        assertThat(getsId(run("elsewhere", 0).at("another machine"), firstFolder)).isFalse();
+        assertThat(getsId(run("elsewhere", 0).at("another machine"), firstFolder))
+                .isFalse();
 
         assertThat(cluster.request(new Command.DeclareGone("n3")).refusal()).isNull();
         assertThat(getsId(run(home, 0), firstFolder)).isTrue();
@@ -138,7 +139,9 @@ class SuccessionTest {
     @Test
     void aFolderThatWasReplacedBeforeFoldersHadIdsStaysOut() {
         stopFirst();
-        assertThat(getsId(run("elsewhere", 0), Folder.EMPTY)).as("its successor").isTrue();
+        assertThat(getsId(run("elsewhere", 0), Folder.EMPTY))
+                .as("its successor")
+                .isTrue();
 
         assertThat(getsId(run(home, 0), UPGRADED)).isFalse();
         assertThat(getsId(run("elsewhere", 0).at("second boot"), UPGRADED))
