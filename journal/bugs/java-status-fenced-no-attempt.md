@@ -28,3 +28,17 @@ One small entry for each ID whose producer stopped in doubt.
 ## Test
 
 `ProducerTest.aStatusUnderGenerationZeroSettlesForGoodWhatAProducerLeftUnknown`.
+
+## Later: the same call said `written` once the ID was opened again
+
+**Found by** an independent tester (a model), on running nodes. Opening the ID made the client forget its doubts, so the call fell back to "whichever batch has the sequence", which was the next producer's. A second producer in doubt also replaced the first one's entry.
+
+**Fix.** The client keeps an entry for each producer that stopped in doubt, for as long as it lives. `Producer.status` asks under that producer's own generation, so it needs no entry and is never ambiguous.
+
+If two producers left one sequence unknown, `status(id, sequence, 0)` cannot know which batch is meant. It asks about both, and fails if the answers differ.
+Taking the later one once the earlier had been asked about would have kept more programs working. But a caller may ask twice, and would then hear `written` of rows that are not there.
+Forgetting old entries has the same fault, so there is no cap: an entry takes about 100 bytes, and comes only after a delivery timeout and a failed status call.
+
+Python has no such call. Its `settle` is a method of the producer, and changes its generation only after a `not_written` for its own fence.
+
+**Tests.** `ProducerTest.aBatchThatWasLeftUnknownIsNotTakenForThatOfALaterProducer` and `twoProducersThatLeftOneSequenceUnknownAreEachAskedForTheirOwn`.

@@ -1,33 +1,36 @@
 package io.tidewater.client;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
-/** The batches that stopped producers have left with the outcome "unknown", until their IDs are opened again. */
+/**
+ * The batches that stopped producers have left with the outcome "unknown". A caller may ask about one at any time, so each
+ * such producer keeps a small entry for as long as the client lives.
+ */
 final class Doubts {
     private record Key(long tableId, String producerId) {}
 
-    private record Batches(Hold hold, long first, long last) {}
+    private record Sequences(long first, long last) {}
 
-    private final Map<Key, Batches> open = new ConcurrentHashMap<>();
+    private final Map<Key, Map<Hold, Sequences>> byId = new HashMap<>();
 
     /** A producer's batches fail in order. */
-    void add(long tableId, String producerId, long sequence, Hold hold) {
-        open.merge(
-                new Key(tableId, producerId),
-                new Batches(hold, sequence, sequence),
-                (known, next) -> known.hold.equals(hold) ? new Batches(hold, known.first, sequence) : next);
+    synchronized void add(long tableId, String producerId, long sequence, Hold hold) {
+        byId.computeIfAbsent(new Key(tableId, producerId), _ -> new LinkedHashMap<>())
+                .merge(hold, new Sequences(sequence, sequence), (known, _) -> new Sequences(known.first, sequence));
     }
 
-    void forget(long tableId, String producerId) {
-        open.remove(new Key(tableId, producerId));
-    }
-
-    /** What the attempts of such a batch carried. */
-    Optional<Hold> holdOf(long tableId, String producerId, long sequence) {
-        return Optional.ofNullable(open.get(new Key(tableId, producerId)))
-                .filter(batches -> batches.first <= sequence && sequence <= batches.last)
-                .map(Batches::hold);
+    /** What the attempts carried, for each producer that left this sequence unknown. */
+    synchronized List<Hold> holdsOf(long tableId, String producerId, long sequence) {
+        List<Hold> holds = new ArrayList<>();
+        byId.getOrDefault(new Key(tableId, producerId), Map.of()).forEach((hold, sequences) -> {
+            if (sequences.first <= sequence && sequence <= sequences.last) {
+                holds.add(hold);
+            }
+        });
+        return holds;
     }
 }

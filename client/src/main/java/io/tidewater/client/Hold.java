@@ -20,6 +20,6 @@ record Hold(int holder, int generation, long incarnation) {
     }
 
     StatusRequest ask(long tableId, String producerId, long sequence, int timeoutMillis) {
-        return new StatusRequest(tableId, producerId, sequence, generation, holder, incarnation, timeoutMillis);
+        return new StatusRequest(tableId, producerId, sequence, generation, holder, incarnation, null, timeoutMillis);
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.Token;
@@ -10,6 +11,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +62,11 @@ public final class Producer implements AutoCloseable {
     /** That of the latest batch that had one when this producer was opened, or empty. */
     public String bookmark() {
         return bookmark;
+    }
+
+    /** What is left of the retry hint of the latest OVERLOADED, or zero. A source that can pause does so for this long. */
+    public Duration retryAfter() {
+        return sender.retryAfter();
     }
 
     /**
@@ -116,6 +123,20 @@ public final class Producer implements AutoCloseable {
         return lastSafe == null
                 ? CompletableFuture.completedFuture(Token.of(List.of()))
                 : lastSafe.thenApply(WriteAck::token);
+    }
+
+    /** Settles for good a batch that this producer left unknown when it stopped, whoever has used the ID since. */
+    public CompletableFuture<WriteStatus> status(long sequence) {
+        return status(sequence, Level.REPLICATED);
+    }
+
+    /** The same, but answers only once the batch, or else its fence, has reached a level. */
+    public CompletableFuture<WriteStatus> status(long sequence, Level level) {
+        if (sender.stoppedBy() == null) {
+            throw new IllegalStateException(
+                    "Producer %s has not stopped, so each batch's future gives its outcome".formatted(id()));
+        }
+        return table.status(id(), sequence, sender.lastHold(), level);
     }
 
     /** Waits as {@link #flush} does, and throws if any batch has failed. */

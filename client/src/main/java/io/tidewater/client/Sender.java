@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidewater.core.ErrorCode;
@@ -12,6 +13,7 @@ import io.tidewater.core.protocol.WaitRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.wire.Method;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -44,6 +46,9 @@ final class Sender implements Router.Follower {
     private final ScheduledExecutorService loop;
     private final SendWindow window;
     private volatile @Nullable Problem stoppedBy;
+
+    /** When the retry hint of the latest OVERLOADED ends. */
+    private volatile long overloadedUntilNanos = System.nanoTime();
 
     // Owned by the event loop.
     private @Nullable String leader;
@@ -79,6 +84,15 @@ final class Sender implements Router.Follower {
     @Nullable
     Problem stoppedBy() {
         return stoppedBy;
+    }
+
+    Duration retryAfter() {
+        return Duration.ofNanos(Math.max(0, overloadedUntilNanos - System.nanoTime()));
+    }
+
+    /** What the last attempts carried. Any thread may call once {@link #stoppedBy} is set, since it then changes no more. */
+    Hold lastHold() {
+        return window.hold();
     }
 
     /** Any thread may call, one at a time and in the order of the sequences. */
@@ -198,11 +212,12 @@ final class Sender implements Router.Follower {
                 write.batch().rows(),
                 write.batch().bookmark(),
                 table.schema().fingerprint());
-        callLeader(
-                ClientProtocol.WRITE,
-                request,
-                ack -> window.onAck(write, ack, System.nanoTime()),
-                problem -> window.onFailure(write, problem, System.nanoTime()));
+        callLeader(ClientProtocol.WRITE, request, ack -> window.onAck(write, ack, System.nanoTime()), problem -> {
+            if (problem.code() == ErrorCode.OVERLOADED && problem.retryAfterMillis() != null) {
+                overloadedUntilNanos = System.nanoTime() + MILLISECONDS.toNanos(problem.retryAfterMillis());
+            }
+            window.onFailure(write, problem, System.nanoTime());
+        });
     }
 
     private void confirm(Step.Confirm confirm) {
@@ -244,7 +259,7 @@ final class Sender implements Router.Follower {
     }
 
     private void settle(long sequence) {
-        table.status(options.id(), sequence, window.hold())
+        table.status(options.id(), sequence, window.hold(), Level.REPLICATED)
                 .whenCompleteAsync(
                         (status, failure) -> {
                             if (failure == null) {

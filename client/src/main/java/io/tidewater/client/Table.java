@@ -1,7 +1,10 @@
 package io.tidewater.client;
 
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.ClientProtocol;
@@ -70,14 +73,13 @@ public final class Table {
         Hold hold = Hold.draw(HOLDERS);
         WriteStatus taken;
         do {
-            taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, hold));
+            taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, hold, Level.REPLICATED));
             if (taken.incarnation() == 0) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST, "This client's producers need nodes of release 0.4.0 or later");
             }
             hold = hold.after(taken);
         } while (!taken.held());
-        session.doubts().forget(id(), options.id());
         Sender sender = new Sender(this, options, hold, session, router);
         Producer producer = new Producer(this, options, taken, session, sender);
         session.producers().add(producer);
@@ -90,22 +92,33 @@ public final class Table {
      * have used the sequence since.
      *
      * <p>No {@link Producer} has generation 0, or tells its own. If one of this client has left the batch with an unknown
-     * outcome, 0 stands for that producer's. Otherwise it asks about whichever batch has the sequence, and fences no producer.
+     * outcome, 0 stands for that producer's. If several have and only one batch is written, the call fails, and {@link
+     * Producer#status} tells them apart. If none has, it asks about whichever batch has the sequence, and fences no producer.
      */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation) {
-        Hold hold = session.doubts()
-                .holdOf(id(), producerId, sequence)
-                .filter(_ -> generation == 0)
-                .orElse(new Hold(0, generation, 0));
-        return status(producerId, sequence, hold);
+        return status(producerId, sequence, generation, Level.REPLICATED);
+    }
+
+    /** The same, but answers only once the batch, or else its fence, has reached a level. */
+    public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation, Level level) {
+        return session.doubts().holdsOf(id(), producerId, sequence).stream()
+                .filter(hold -> generation == 0 || generation == hold.generation())
+                .map(hold -> status(producerId, sequence, hold, level))
+                .reduce((earlier, later) -> earlier.thenCombine(later, Table::requireAlike))
+                .orElseGet(() -> status(producerId, sequence, new Hold(0, generation, 0), level));
     }
 
     /** Asks about whichever batch has the sequence. If none has, it fences the ID's present holder. */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence) {
+        return status(producerId, sequence, Level.REPLICATED);
+    }
+
+    /** The same, but answers only once the batch, or else its fence, has reached a level. */
+    public CompletableFuture<WriteStatus> status(String producerId, long sequence, Level level) {
         return session.nodes()
                 .call(
                         ClientProtocol.STATUS,
-                        millis -> new StatusRequest(id(), producerId, sequence, null, millis),
+                        millis -> new StatusRequest(id(), producerId, sequence, null, millis).at(level),
                         Nodes.Retry.ALWAYS);
     }
 
@@ -118,11 +131,11 @@ public final class Table {
                         Nodes.Retry.ALWAYS);
     }
 
-    CompletableFuture<WriteStatus> status(String producerId, long sequence, Hold hold) {
+    CompletableFuture<WriteStatus> status(String producerId, long sequence, Hold hold, Level level) {
         return session.nodes()
                 .call(
                         ClientProtocol.STATUS,
-                        millis -> hold.ask(id(), producerId, sequence, millis),
+                        millis -> hold.ask(id(), producerId, sequence, millis).at(level),
                         Nodes.Retry.ALWAYS);
     }
 
@@ -132,5 +145,16 @@ public final class Table {
                         ClientProtocol.WATERMARKS,
                         millis -> new Watermarks.Request(name(), id(), millis),
                         Nodes.Retry.ALWAYS));
+    }
+
+    private static WriteStatus requireAlike(WriteStatus earlier, WriteStatus later) {
+        if (earlier.written() != later.written()) {
+            throw Problem.of(
+                            ErrorCode.INVALID_REQUEST,
+                            "Several producers of this client left that sequence unknown, and the batch of one is written. Ask each with Producer.status")
+                    .withOutcome(Outcome.UNKNOWN)
+                    .toException();
+        }
+        return later;
     }
 }

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ProducerTest {
     private static final ProducerOptions OPTIONS = ProducerOptions.named("p");
+    private static final ProducerOptions IMPATIENT = OPTIONS.deliveryTimeout(Duration.ofMillis(100));
 
     @AutoClose
     private final FakeCluster cluster = new FakeCluster();
@@ -249,14 +250,8 @@ class ProducerTest {
     void aStatusUnderGenerationZeroSettlesForGoodWhatAProducerLeftUnknown() {
         try (TidewaterClient client = cluster.client().build()) {
             Table table = client.table("t");
-            Producer producer = table.producer(OPTIONS.deliveryTimeout(Duration.ofMillis(100)));
-            cluster.arriving = new CompletableFuture<>();
-            cluster.beforeStatus = () -> {
-                throw new TidewaterException(ErrorCode.FORBIDDEN, "No status now");
-            };
-            producer.send(batchOf(0));
-            assertThat(problemOf(producer::close).outcome()).isEqualTo(Outcome.UNKNOWN);
-            cluster.beforeStatus = () -> {};
+            Producer producer = table.producer(IMPATIENT);
+            leaveUnknown(producer);
 
             assertThat(table.status("p", 0, 0).join().written()).isFalse();
 
@@ -267,11 +262,55 @@ class ProducerTest {
     }
 
     @Test
+    void aBatchThatWasLeftUnknownIsNotTakenForThatOfALaterProducer() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("t");
+            for (long sequence = 0; sequence < 2; sequence++) {
+                leaveUnknown(table.producer(IMPATIENT));
+                table.producer(OPTIONS).send(batchOf(sequence)).join();
+            }
+
+            assertThat(cluster.of("p").values()).isEqualTo(upTo(2));
+            assertThat(table.status("p", 0, 0).join().written()).isFalse();
+            assertThat(table.status("p", 1, 0).join().written()).isFalse();
+        }
+    }
+
+    @Test
+    void twoProducersThatLeftOneSequenceUnknownAreEachAskedForTheirOwn() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("t");
+            Producer first = table.producer(IMPATIENT);
+            leaveUnknown(first);
+            Producer second = table.producer(IMPATIENT);
+            leaveUnknown(second);
+            cluster.of("p").append(0, 2, 1, Level.REPLICATED, batchOf(-1));
+
+            assertThat(problemOf(table.status("p", 0, 0)::join).outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(first.status(0).join().written()).isFalse();
+            assertThat(second.status(0).join().written()).isTrue();
+        }
+    }
+
+    @Test
     void aWrongKeyIsReportedAndNotRetried() {
         try (TidewaterClient client =
                 cluster.client().key("guess").timeout(Duration.ofHours(1)).build()) {
             assertThat(problemOf(() -> client.table("t")).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
         }
+    }
+
+    /** Stops the producer with a batch that never arrives, and whose status call fails. */
+    private void leaveUnknown(Producer producer) {
+        var arrived = cluster.arriving;
+        cluster.arriving = new CompletableFuture<>();
+        cluster.beforeStatus = () -> {
+            throw new TidewaterException(ErrorCode.FORBIDDEN, "No status now");
+        };
+        producer.send(batchOf(-1));
+        assertThat(problemOf(producer::close).outcome()).isEqualTo(Outcome.UNKNOWN);
+        cluster.beforeStatus = () -> {};
+        cluster.arriving = arrived;
     }
 
     private static void sendAll(List<Producer> producers, long from, long to) {

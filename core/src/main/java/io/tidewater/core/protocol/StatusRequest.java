@@ -2,6 +2,7 @@ package io.tidewater.core.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.core.Level;
 import io.tidewater.core.ProducerNames;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     repeat
  * @param holder a number that the caller drew at random when it took the producer's ID, or 0. A fence remembers it
  * @param incarnation the one that the attempts named, or 0
+ * @param level if it is durable, there is no answer until the batch, or else its fence, is durable
  */
 public record StatusRequest(
         long tableId,
@@ -20,9 +22,13 @@ public record StatusRequest(
         @Nullable Integer generation,
         int holder,
         long incarnation,
+        @Nullable Level level,
         int timeoutMillis) {
     /** No producer gets this far, so a call for it always fences and reports the next free sequence. It opens a producer. */
     public static final long UNUSED_SEQUENCE = Long.MAX_VALUE;
+
+    /** A call for it is about the producer's latest batch, and says "not written" if there is none. It never fences. */
+    public static final long LATEST_SEQUENCE = -1;
 
     public StatusRequest {
         requireNonNull(producer, "producer");
@@ -31,12 +37,28 @@ public record StatusRequest(
     /** From a caller that names neither itself nor an incarnation. */
     public StatusRequest(
             long tableId, String producer, long sequence, @Nullable Integer generation, int timeoutMillis) {
-        this(tableId, producer, sequence, generation, 0, 0, timeoutMillis);
+        this(tableId, producer, sequence, generation, 0, 0, null, timeoutMillis);
+    }
+
+    /** Whether it asks about attempts to write, and neither opens a producer nor only reads. */
+    public boolean settlesAttempts() {
+        return sequence != UNUSED_SEQUENCE && sequence != LATEST_SEQUENCE;
+    }
+
+    public StatusRequest at(Level wanted) {
+        return new StatusRequest(tableId, producer, sequence, generation, holder, incarnation, wanted, timeoutMillis);
     }
 
     /** This call as the log knows it for a principal, with the time that it has left. */
     public StatusRequest by(String principal, int millis) {
         return new StatusRequest(
-                tableId, ProducerNames.of(principal, producer), sequence, generation, holder, incarnation, millis);
+                tableId,
+                ProducerNames.of(principal, producer),
+                sequence,
+                generation,
+                holder,
+                incarnation,
+                level,
+                millis);
     }
 }

@@ -242,7 +242,8 @@ class HoldersTest {
             }
 
             private WriteStatus ask(long sequence) {
-                StatusRequest request = new StatusRequest(TABLE, ID, sequence, generation, number, incarnation, 700);
+                StatusRequest request =
+                        new StatusRequest(TABLE, ID, sequence, generation, number, incarnation, null, 700);
                 Reply<WriteStatus> reply = send(() -> status(scene, request));
                 return reply == null ? null : reply.value();
             }

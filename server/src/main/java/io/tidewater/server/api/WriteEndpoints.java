@@ -153,8 +153,8 @@ public final class WriteEndpoints {
     }
 
     private void status(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments =
-                Arguments.ofBody(exchange, "producer", "sequence", "generation", "holder", "incarnation", "table_id");
+        Arguments arguments = Arguments.ofBody(
+                exchange, "producer", "sequence", "generation", "holder", "incarnation", "level", "table_id");
         Deadline deadline = arguments.deadline();
         TableDefinition table = services.tables()
                 .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
@@ -172,6 +172,7 @@ public final class WriteEndpoints {
                                         : null,
                                 arguments.has("holder") ? (int) arguments.number("holder", Integer.MAX_VALUE) : 0,
                                 incarnationOf(arguments),
+                                arguments.level(),
                                 deadline.remainingMillis()),
                         exchange.access())
                 .join();
