@@ -18,3 +18,7 @@ The answer's `fence` says `replicated` in just this case. The same holds for cli
 **Cost.** Eight bytes in a write. If the restore lost a producer's opening and an earlier holder's is stored, the producer stops and must be opened again, and that earlier holder, if it still runs, may go on.
 
 **Tests.** `RetriesTest.anAttemptThatNamesItsIncarnationStaysFencedThoughARestoreLosesTheFence`, whose last step is the expected failure; `HoldersTest`; `ProducerTest.aProducerGoesOnAfterARestoreUnlessThatHasLostItsBatches`.
+
+**Since then** this is a stated limit: a fence that was called `replicated` goes with all disks, as such a row would. A status call can ask for `level: durable`, as a write can, and then gives no answer without the store.
+The leader waits until 250 ms before the timeout and returns the level that it reached. The asking node turns a lower one into the error, because the router would repeat an `UNAVAILABLE` from the leader and then blame the partition.
+`RetriesTest.aStatusCallThatAsksForDurableGivesNoAnswerThatLostDisksCouldUndo` tests it.

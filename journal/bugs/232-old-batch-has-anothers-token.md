@@ -14,4 +14,6 @@ For batches that are already stored no fix is possible. For new ones it would ta
 
 **Cost.** Such a status call reads up to the partition's share of the window, where it answered at once. A Java client of an earlier release drops the flag when it passes the token on.
 
-**Tests.** `LogPartTest.aBatchHasItsOwnLevelHoweverManyFollowIt`, which had asserted the later token; `expectedFailureOfTheTokenOfAnOldBatchThatHasLeftTheLog`; `RetriesTest` for the refusal.
+**Tests.** `LogPartTest.aBatchHasItsOwnLevelHoweverManyFollowIt`, which had asserted the later token; `limitAnOldBatchThatHasLeftTheLogHasOnlyACoveringToken`; `RetriesTest` for the refusal.
+
+It is now a stated limit and no longer a known bug, since the answer says what it is.

@@ -71,6 +71,22 @@ def test_two_holders_of_one_id_hear_the_truth_and_only_the_later_one_writes(clie
     assert written == acknowledged != []
 
 
+def test_settle_answers_at_the_level_that_it_is_asked_for(client, table, monkeypatch):
+    client.query(f"CREATE TABLE {table} (id INTEGER) WITH (partitions = 1)")
+    producer = client.producer(table, "job")
+    send = Transport.send
+
+    def lose_the_answer(*arguments, **named):
+        send(*arguments, **named)
+        raise TidewaterError("UNAVAILABLE", "No answer", outcome="unknown", retry_after_ms=1_000_000)
+
+    with monkeypatch.context() as patch, pytest.raises(TidewaterError):
+        patch.setattr(Transport, "send", lose_the_answer)
+        producer.write([{"id": 1}])
+
+    assert producer.settle(level="durable").level == "durable"
+
+
 def persist(call):
     while True:
         try:

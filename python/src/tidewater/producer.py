@@ -125,10 +125,11 @@ class Producer:
         self._open_calls += 1
         return self._finish(write)
 
-    def settle(self) -> Ack | None:
+    def settle(self, level: Level = "replicated") -> Ack | None:
         """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if no row is there.
 
         If only some parts of a split write are there, it writes the rest, and may then fail as `write` does.
+        With "durable" there is no answer until the object store has the batch in doubt, or else its fence.
         """
         write = self._write
         if write is None:
@@ -136,7 +137,7 @@ class Producer:
         if batch := write.uncertain:
             try:
                 self.flush()
-                status = self._status(batch.sequence)
+                status = self._status(batch.sequence, level)
             except TidewaterError as error:
                 error.outcome, error.rows_written = "unknown", write.rows_written
                 raise
@@ -149,6 +150,7 @@ class Producer:
                 self._adopt(status)
             write.uncertain = None
         if write.rows_written:
+            write.level = "durable" if level == "durable" else write.level
             return self._finish(write)
         self._write = None
         return None
@@ -333,7 +335,7 @@ class Producer:
     def _columns(self) -> Any:
         return self._transport.call(self._path, self._timeout)["columns"]
 
-    def _status(self, sequence: int) -> Any:
+    def _status(self, sequence: int, level: Level = "replicated") -> Any:
         body = {
             "producer": self._id,
             "sequence": sequence,
@@ -342,6 +344,8 @@ class Producer:
             "incarnation": self._incarnation,
             "table_id": self._table_id,
         }
+        if level == "durable":  # Nodes of 0.4.0 refuse the field.
+            body["level"] = level
         return self._transport.call(f"{self._path}/status", self._timeout, body)
 
     def _adopt(self, status: Any) -> None:

@@ -140,9 +140,9 @@ class LogPartTest {
         assertThat(status("a", 50).token()).isEqualTo(Token.of(TABLE, 0, at(51 * ROWS)));
     }
 
-    /** A known issue: nothing keeps the position of such a batch. Its token should be its own, and says that it only covers it. */
+    /** A stated limit: bounded state cannot keep the position of every batch, so the token says that it only covers it. */
     @Test
-    void expectedFailureOfTheTokenOfAnOldBatchThatHasLeftTheLog() {
+    void limitAnOldBatchThatHasLeftTheLogHasOnlyACoveringToken() {
         writeAndSeal(2_000);
         Waiting.await("the first batch has left the log", () -> {
             try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(ROWS)))) {

@@ -10,6 +10,7 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
+import io.tidewater.core.protocol.StatusRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +95,29 @@ class RetriesTest {
     }
 
     @Test
+    void aStatusCallThatAsksForDurableGivesNoAnswerThatLostDisksCouldUndo(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        LongFunction<Map<String, ?>> call = sequence ->
+                Map.of("producer", "p", "sequence", sequence, "generation", 0, "level", "durable", "timeout_ms", 1_500);
+        cluster.setStoreFaults("{\"down\": true}");
+        write("producer=p&sequence=0", BATCH);
+        List<String> outcomes = LongStream.of(0, 1)
+                .mapToObj(sequence -> cluster.post(0, "/v1/tables/t/status", call.apply(sequence)))
+                .map(answer -> answer.error(503, "UNAVAILABLE").path("outcome").asText())
+                .toList();
+        assertThat(outcomes).containsExactly("written", "unknown");
+
+        cluster.setStoreFaults("{}");
+        assertThat(status(call.apply(1)).get("fence").asText()).isEqualTo("durable");
+        write("producer=p&sequence=1&generation=1", BATCH);
+        try (TidewaterClient client = cluster.client().build()) {
+            assertThat(client.table("t").status("p", 1, Level.DURABLE).join().level())
+                    .isEqualTo(Level.DURABLE);
+        }
+    }
+
+    @Test
     void anAttemptThatNamesItsIncarnationStaysFencedThoughARestoreLosesTheFence(@TempDir Path directory)
             throws IOException {
         cluster = new InProcessCluster(directory, Map.of());
@@ -116,12 +142,12 @@ class RetriesTest {
             String late = "producer=p&sequence=0&generation=1&incarnation=" + incarnation;
             settled(() -> cluster.write(0, "t", late, BATCH)).error(409, "FENCED");
             survivor.add(2L, "after").join();
-            expectFailureOfALateAttemptThatNamesNoIncarnation();
+            limitALateAttemptThatNamesNoIncarnationPassesALostFence();
         }
     }
 
-    /** A known issue: the restored cluster cannot tell this attempt from the producer's first. It should get FENCED. */
-    private void expectFailureOfALateAttemptThatNamesNoIncarnation() {
+    /** A stated limit: its fence was only replicated, and the restored cluster cannot tell it from the producer's first. */
+    private void limitALateAttemptThatNamesNoIncarnationPassesALostFence() {
         InProcessCluster.Answer late = settled(() -> cluster.write(0, "t", "producer=plain&sequence=0", BATCH));
         assertThatThrownBy(() -> late.error(409, "FENCED")).isInstanceOf(AssertionError.class);
     }
@@ -137,6 +163,16 @@ class RetriesTest {
 
             assertThat(client.table("t").status("java", 0, 0).join().token()).isEqualTo(ack.token());
             assertThat(client.table("t").status("java", 1, 0).join().written()).isFalse();
+            assertThat(client.table("t")
+                            .status("java", StatusRequest.LATEST_SEQUENCE)
+                            .join()
+                            .token())
+                    .isEqualTo(ack.token());
+            assertThat(client.table("t")
+                            .status("new", StatusRequest.LATEST_SEQUENCE)
+                            .join()
+                            .generation())
+                    .isZero();
             assertThat(producer.add(1L, "not fenced").join().duplicate()).isFalse();
 
             List<String> covering = List.of(ack.token().asCovering().toString());

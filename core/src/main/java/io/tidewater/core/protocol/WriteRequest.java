@@ -6,11 +6,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch for one partition.
@@ -20,8 +22,10 @@ import java.util.regex.Pattern;
  * @param incarnation if it is not 0, no other incarnation of the cluster takes the rows. A restore can lose the fence that
  *     would have stopped them
  * @param bookmark if it is not empty, it is stored with the batch, and status calls give it until a later batch has another
- * @param columns if it is not 0, the {@code Schema.fingerprint} that the batch was built for. A table that has never had those
- *     columns refuses it, since a restored backup can give their field IDs to others
+ * @param columns the {@code Schema.fingerprint} that a client's batch was built for, or 0 in one that a node has built. A table
+ *     that has never had those columns refuses it, since a restored backup can give their field IDs to others
+ * @param refusalIfNew if given, the log answers with it instead of writing the rows, but still acknowledges a retry. It is
+ *     set on the leader, and never sent
  */
 public record WriteRequest(
         long tableId,
@@ -34,7 +38,8 @@ public record WriteRequest(
         int timeoutMillis,
         ColumnBatch batch,
         String bookmark,
-        int columns) {
+        int columns,
+        @Nullable Problem refusalIfNew) {
     public static final int MAX_PRODUCER_BYTES = 256;
 
     private static final Pattern BOOKMARK = Pattern.compile("[!-~]{1,512}");
@@ -111,6 +116,34 @@ public record WriteRequest(
         }
     }
 
+    /** A write as a client sends it. */
+    public WriteRequest(
+            long tableId,
+            int partition,
+            String producer,
+            long sequence,
+            int generation,
+            long incarnation,
+            Level level,
+            int timeoutMillis,
+            ColumnBatch batch,
+            String bookmark,
+            int columns) {
+        this(
+                tableId,
+                partition,
+                producer,
+                sequence,
+                generation,
+                incarnation,
+                level,
+                timeoutMillis,
+                batch,
+                bookmark,
+                columns,
+                null);
+    }
+
     /** A write that does not say which columns it was built for. */
     public WriteRequest(
             long tableId,
@@ -155,28 +188,24 @@ public record WriteRequest(
 
     /** This write, as the log remembers it for a principal. */
     public WriteRequest by(String principal) {
-        return principal.isEmpty()
-                ? this
-                : new WriteRequest(
-                        tableId,
-                        partition,
-                        ProducerNames.of(principal, producer),
-                        sequence,
-                        generation,
-                        incarnation,
-                        level,
-                        timeoutMillis,
-                        batch,
-                        bookmark,
-                        columns);
+        return principal.isEmpty() ? this : with(ProducerNames.of(principal, producer), timeoutMillis, refusalIfNew);
     }
 
     /** This write, with the time that it has left. */
     public WriteRequest within(int millis) {
+        return with(producer, millis, refusalIfNew);
+    }
+
+    /** This write, which may only repeat a written one. */
+    public WriteRequest refusedIfNew(Problem refusal) {
+        return with(producer, timeoutMillis, refusal);
+    }
+
+    private WriteRequest with(String name, int millis, @Nullable Problem refusal) {
         return new WriteRequest(
                 tableId,
                 partition,
-                producer,
+                name,
                 sequence,
                 generation,
                 incarnation,
@@ -184,7 +213,8 @@ public record WriteRequest(
                 millis,
                 batch,
                 bookmark,
-                columns);
+                columns,
+                refusal);
     }
 
     public boolean hasProducer() {

@@ -79,7 +79,9 @@ final class Sequencer {
         Writer writer = leadership.writer(request.producer());
         Producer producer = writer.producer;
         int fenced = request.generation() == null ? producer.generation() : request.generation();
-        if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
+        if (request.sequence() == StatusRequest.LATEST_SEQUENCE) {
+            reportLatest(leadership, writer, request, call);
+        } else if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
             call.refuse(invalid(request.sequence(), fenced));
         } else if (request.sequence() < producer.nextSequence()) {
             judgeWritten(leadership, writer, request, fenced, call);
@@ -153,6 +155,17 @@ final class Sequencer {
             call.answer().complete(null);
         } else {
             hold(leadership, replica.numberHolding(position), call, null, null, false);
+        }
+    }
+
+    private void reportLatest(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
+        long latest = writer.producer.nextSequence() - 1;
+        if (latest < 0) {
+            reportFenced(leadership, writer, request, call);
+        } else {
+            StatusRequest ofLatest =
+                    new StatusRequest(request.tableId(), request.producer(), latest, null, request.timeoutMillis());
+            reportWritten(leadership, writer, ofLatest, call);
         }
     }
 
@@ -279,6 +292,10 @@ final class Sequencer {
 
     private void sequence(
             Leadership leadership, Writer writer, WriteRequest request, Origin origin, Call<WriteAck> call) {
+        if (request.refusalIfNew() != null) {
+            call.refuse(request.refusalIfNew());
+            return;
+        }
         Replica replica = leadership.partition.replica;
         int rows = request.batch().rowCount();
         long position = replica.last().position() + rows;
@@ -310,7 +327,8 @@ final class Sequencer {
                 request.partition(),
                 position,
                 request.batch().rowCount(),
-                duplicate);
+                duplicate,
+                local.history().get().idAt(position));
         // Without the lease another node may lead already, and "accepted" would promise a row that is as good as lost.
         if (request.level() == Level.ACCEPTED && record > replica.committedNumber() && hasLease(leadership)) {
             call.answer().complete(ack.withLevel(Level.ACCEPTED));
@@ -337,8 +355,7 @@ final class Sequencer {
     }
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
-    private static Problem conflict(
-            Leadership leadership, String name, long sequence, int generation, Producer producer) {
+    private Problem conflict(Leadership leadership, String name, long sequence, int generation, Producer producer) {
         String write = "Sequence %d of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
         long next = producer.nextSequence();
         if (generation < producer.generation()) {
@@ -403,7 +420,8 @@ final class Sequencer {
                 .withOutcome(Outcome.NOT_WRITTEN);
     }
 
-    private static Token token(Leadership leadership, long position) {
-        return Token.of(leadership.partition.table.id, leadership.partition.id().partition(), position);
+    private Token token(Leadership leadership, long position) {
+        return Token.of(leadership.partition.table.id, leadership.partition.id().partition(), position)
+                .inHistory(local.history().get().idAt(position));
     }
 }

@@ -75,8 +75,14 @@ final class NamedWrite {
         if (original.equals(Original.NONE)) {
             throw refusal;
         }
-        WriteAck ack =
-                new WriteAck(Level.REPLICATED, table.id(), partition, original.position(), original.rows(), true);
+        WriteAck ack = new WriteAck(
+                Level.REPLICATED,
+                table.id(),
+                partition,
+                original.position(),
+                original.rows(),
+                true,
+                services.cluster().state().history().idAt(original.position()));
         return services.writes()
                 .reachLevel(ack, terms.level(), terms.deadline())
                 .join();

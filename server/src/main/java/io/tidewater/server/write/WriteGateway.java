@@ -54,6 +54,8 @@ public final class WriteGateway implements RowWriter {
     /** How long a status call waits for its fence to reach the store, which it can do without. */
     private static final long FENCE_MILLIS = 2_000;
 
+    private static final long STORE_DOWN_HINT_MILLIS = 1_000;
+
     /** Only an operator can mend a store that has gone back. */
     private static final long OLD_STORE_HINT_MILLIS = 5_000;
 
@@ -90,18 +92,28 @@ public final class WriteGateway implements RowWriter {
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
             requireLeaseAsLeader();
-            return logs.status(request).thenCompose(status -> withDurableFence(status, request));
+            return logs.status(request).thenCompose(status -> makeDurable(status, request));
         });
         node.peers().serve(FORWARD_RECALL, (request, _) -> logs.recall(request));
     }
 
     /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
     public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest given, Access access) {
-        if (given.columns() != 0 && !hasHad(table, given.columns())) {
+        if (given.columns() == 0) {
+            throw Problem.of(
+                            ErrorCode.INVALID_REQUEST,
+                            "This write does not name its columns, so its values could land in others. Upgrade the Java client to 0.4.0 or later")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+        if (!hasHad(table, given.columns())) {
             return refuseColumns(table, given, access);
         }
         verify(table, given, access);
-        WriteRequest request = given.by(access.principal());
+        WriteRequest request = ReplacedColumns.refusalOf(given, table)
+                .map(given::refusedIfNew)
+                .orElse(given)
+                .by(access.principal());
         if (request.level() != Level.DURABLE) {
             return append(request);
         }
@@ -145,24 +157,40 @@ public final class WriteGateway implements RowWriter {
     }
 
     public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
-        return askLeader(FORWARD_STATUS, table, request, access);
+        access.require(Access.Right.WRITE, table);
+        return askLeader(FORWARD_STATUS, table, request, access.principal()).thenApply(status -> {
+            if (request.level() == Level.DURABLE && status.level() != Level.DURABLE) {
+                throw notDurable(status).toException();
+            }
+            return status;
+        });
+    }
+
+    /** The status of a producer's latest batch, which changes nothing. The caller checks the rights. */
+    public CompletableFuture<WriteStatus> latest(
+            TableDefinition table, String principal, String producerId, Deadline deadline) {
+        StatusRequest request = new StatusRequest(
+                table.id(), producerId, StatusRequest.LATEST_SEQUENCE, null, deadline.remainingMillis());
+        return askLeader(FORWARD_STATUS, table, request, principal);
     }
 
     /** See {@link PartitionLogs#recall}. */
     public CompletableFuture<Original> recall(TableDefinition table, StatusRequest request, Access access) {
-        return askLeader(FORWARD_RECALL, table, request, access);
+        access.require(Access.Right.WRITE, table);
+        verifyProducer(request.producer(), request.sequence(), 0);
+        return askLeader(FORWARD_RECALL, table, request, access.principal());
     }
 
     private <T> CompletableFuture<T> askLeader(
-            Method<StatusRequest, T> method, TableDefinition table, StatusRequest request, Access access) {
-        access.require(Access.Right.WRITE, table);
+            Method<StatusRequest, T> method, TableDefinition table, StatusRequest request, String principal) {
         if (request.producer().isEmpty()) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A status call needs a producer");
         }
-        verifyProducer(request.producer(), request.sequence(), Objects.requireNonNullElse(request.generation(), 0));
+        long sequence = request.sequence() == StatusRequest.LATEST_SEQUENCE ? 0 : request.sequence();
+        verifyProducer(request.producer(), sequence, Objects.requireNonNullElse(request.generation(), 0));
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         int partition = PartitionId.ofProducer(request.producer(), table.partitionCount());
-        Question<T> question = new Question<>(method, request, access.principal(), deadline);
+        Question<T> question = new Question<>(method, request, principal, deadline);
         return router.ask(
                         table.id(),
                         List.of(partition),
@@ -235,18 +263,46 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
-    /** A fence that is only replicated would go with the disks, and let an old attempt in after the restore. */
-    private CompletableFuture<WriteStatus> withDurableFence(WriteStatus status, StatusRequest request) {
-        if (status.written() || request.sequence() == StatusRequest.UNUSED_SEQUENCE || catalog.isStoreDown()) {
+    /**
+     * Waits for the store if the caller asks for that, and gives the level that was reached. A fence is always given a short
+     * while: one that is only replicated would go with the disks, and let an old attempt in after the restore.
+     */
+    private CompletableFuture<WriteStatus> makeDurable(WriteStatus status, StatusRequest request) {
+        boolean isRequired = request.level() == Level.DURABLE;
+        boolean isWanted = isRequired || (!status.written() && request.settlesAttempts());
+        if (!isWanted || status.level() == Level.DURABLE || catalog.isStoreDown()) {
             return CompletableFuture.completedFuture(status);
         }
         int partition = PartitionId.ofProducer(
                 ProducerNames.idOf(request.producer()),
                 cluster.state().table(request.tableId()).definition().partitionCount());
-        Deadline deadline = Deadline.afterMillis(Math.min(FENCE_MILLIS, request.timeoutMillis() / 2));
+        long halfMillis = request.timeoutMillis() / 2;
+        Deadline deadline = Deadline.afterMillis(
+                isRequired
+                        ? Math.max(halfMillis, request.timeoutMillis() - ANSWER_GRACE_MILLIS)
+                        : Math.min(halfMillis, FENCE_MILLIS));
         catalog.sealNow(request.tableId());
-        return logs.awaitDurable(request.tableId(), partition, deadline)
-                .handle((_, failure) -> failure == null ? status.withLevel(Level.DURABLE) : status);
+        return logs.awaitDurable(request.tableId(), partition, deadline).handle((_, failure) -> {
+            if (isRequired
+                    && failure != null
+                    && TidewaterException.from(failure).code() == ErrorCode.NOT_LEADER) {
+                throw TidewaterException.from(failure);
+            }
+            return failure == null ? status.withLevel(Level.DURABLE) : status;
+        });
+    }
+
+    private static Problem notDurable(WriteStatus status) {
+        Problem problem = Problem.of(
+                        ErrorCode.UNAVAILABLE,
+                        "The %s is replicated, but the object store does not have it yet; ask again"
+                                .formatted(status.written() ? "batch" : "fence"))
+                .withRetryAfterMillis(STORE_DOWN_HINT_MILLIS)
+                .withNextSequence(status.nextSequence())
+                .withGeneration(status.generation());
+        return status.token() == null
+                ? problem.withOutcome(Outcome.UNKNOWN)
+                : problem.withWritten(Level.REPLICATED, status.token());
     }
 
     /** Follows a written batch to a level. */
