@@ -10,7 +10,6 @@ dependencies:
   - mypy
   - pandas
   - polars
-  - postgresql=18
   - psycopg
   - pyarrow
   - pyiceberg=0.11
