@@ -12,6 +12,7 @@ import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.Token;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,7 +153,7 @@ class OutageReadsTest {
     }
 
     private List<Path> copiesOn(String node, String key) throws IOException {
-        UUID name = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+        String name = URLEncoder.encode(key, UTF_8);
         Path cache = cluster.processes().stateOf(node).resolve("cache/v1");
         try (DirectoryStream<Path> found = Files.newDirectoryStream(cache, name + "_*.data")) {
             return StreamSupport.stream(found.spliterator(), false).toList();

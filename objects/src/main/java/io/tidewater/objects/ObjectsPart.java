@@ -8,6 +8,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,8 +20,10 @@ public final class ObjectsPart implements AutoCloseable {
 
     private final StoreClient client;
     private final DiskCache cache;
+    private final Background background;
 
-    private ObjectsPart(StoreClient client, DiskCache cache) {
+    private ObjectsPart(StoreClient client, DiskCache cache, Background background) {
+        this.background = background;
         this.client = client;
         this.cache = cache;
     }
@@ -28,16 +31,17 @@ public final class ObjectsPart implements AutoCloseable {
     public static ObjectsPart start(NodeContext context) {
         StoreClient client = new StoreClient(context.settings(), context.metrics());
         try {
-            return new ObjectsPart(client, DiskCache.open(context, client.store()));
+            return new ObjectsPart(client, DiskCache.open(context, client.store()), context.background());
         } catch (RuntimeException e) {
             client.close();
             throw e;
         }
     }
 
-    /** Lets the cache keep second copies on the cluster's other nodes. */
+    /** Lets the cache keep second copies on the cluster's other nodes, and none of erased tables. */
     public void join(Cluster cluster, String nodeId) {
         cache.shareWith(cluster, nodeId);
+        cache.dropErasedTables(background, cluster);
     }
 
     public ObjectStore store() {

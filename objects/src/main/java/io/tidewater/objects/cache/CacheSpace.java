@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,11 +16,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,11 +30,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Which objects are cached, and the room that they take. Bytes are reserved before they are written, and the objects
  * that have gone longest without a lease are evicted to make room. Files are deleted outside the lock, so each copy has
- * a serial number in its name: {@code <UUID of the key>_<size>_<serial>}.
+ * a serial number in its name: {@code <key, URL-encoded>_<size>_<serial>}.
  */
 final class CacheSpace {
     private static final Logger LOG = LoggerFactory.getLogger(CacheSpace.class);
-    private static final Pattern DATA_FILE = Pattern.compile("(([0-9a-f-]{36})_(\\d{1,13}))_(\\d{1,18})\\.data");
+    private static final Pattern DATA_FILE =
+            Pattern.compile("(((?:[\\w.*+-]|%\\p{XDigit}{2})+)_(\\d{1,13}))_(\\d{1,18})\\.data");
     /** Bounds the heap and the time to start, when objects are tiny. */
     private static final int MAX_OBJECTS = 50_000;
 
@@ -141,6 +144,21 @@ final class CacheSpace {
             slot.unwanted = true;
         }
         release(slot);
+    }
+
+    /** Gives up the copy of every object whose key is not wanted. One that is leased goes when it is released. */
+    void retainOnly(Predicate<String> isWanted) {
+        List<String> names;
+        synchronized (this) {
+            names = List.copyOf(slots.keySet());
+        }
+        for (String name : names) {
+            int keyEnd = name.lastIndexOf('_');
+            String key = URLDecoder.decode(name.substring(0, keyEnd), UTF_8);
+            if (!isWanted.test(key)) {
+                forget(key, Long.parseLong(name.substring(keyEnd + 1)));
+            }
+        }
     }
 
     /** Returns whether the slot may grow by this much. Leases on other slots may have to end first. */
@@ -264,7 +282,7 @@ final class CacheSpace {
     }
 
     private static String nameOf(String key, long sizeBytes) {
-        return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + "_" + sizeBytes;
+        return URLEncoder.encode(key, UTF_8) + "_" + sizeBytes;
     }
 
     private static void delete(Slot slot) {

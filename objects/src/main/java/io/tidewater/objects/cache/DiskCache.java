@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.objects.cache.CacheSpace.Slot;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
@@ -13,6 +14,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.ObjectStore.Priority;
+import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Threads;
 import java.io.File;
 import java.io.IOException;
@@ -20,14 +22,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +53,10 @@ public final class DiskCache implements FileCache, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
+    private static final long ERASE_INTERVAL_MILLIS = 20_000;
+
+    /** See {@link FileCache}. */
+    private static final Pattern TABLE_OF_KEY = Pattern.compile("[^/]+/(\\p{XDigit}{1,16})/");
 
     /** Room for the file of the largest write, which no smaller seal can take. */
     private static final long SEAL_BYTES = 40 << 20;
@@ -132,6 +142,26 @@ public final class DiskCache implements FileCache, AutoCloseable {
                         .filter(node -> !node.equals(self))
                         .sorted()
                         .toList()));
+    }
+
+    /**
+     * From now on, copies of a table's objects go once the table is erased, also if that happened while this node was down. It is
+     * repeated, since a query that was running may fetch more.
+     */
+    public void dropErasedTables(Background background, Cluster cluster) {
+        background.repeat("Dropping erased tables from the file cache", shared.trimmer(), ERASE_INTERVAL_MILLIS, () -> {
+            ClusterState state = cluster.state();
+            if (state.incarnation() != 0) {
+                retainTables(state.tables().keySet());
+            }
+        });
+    }
+
+    void retainTables(Set<Long> tableIds) {
+        shared.space().retainOnly(key -> {
+            Matcher table = TABLE_OF_KEY.matcher(key);
+            return table.lookingAt() && tableIds.contains(HexFormat.fromHexDigitsToLong(table.group(1)));
+        });
     }
 
     Twins twins() {

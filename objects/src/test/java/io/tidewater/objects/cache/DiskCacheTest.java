@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -90,6 +91,27 @@ class DiskCacheTest {
             assertFails(ErrorCode.OVERLOADED, () -> cache.open("large", 3 * MIB, soon()));
         }
         assertThat(bytesOnDisk()).isLessThanOrEqualTo(3 * MIB);
+    }
+
+    @Test
+    void copiesOfAnErasedTableGoAlsoAfterARestartAndOnceReleased() throws IOException {
+        start("64MiB");
+        List<String> keys = List.of(
+                "tables/00000000000000a1/data/07/x_0-n_1.parquet",
+                "derived/a1/5/v1-7.piece",
+                "tables/f0000000000000b2/data/07/x_0-n_1.parquet",
+                "derived/f0000000000000b2/5/v1-7.piece");
+        List<Path> paths =
+                keys.stream().map(key -> pathOf(key, object(key, 100))).toList();
+        cache.close();
+        start("64MiB");
+
+        try (Lease held = cache.open(keys.getFirst(), 100, soon())) {
+            cache.retainTables(Set.of(0xf0000000000000b2L));
+            assertThat(held.path()).exists();
+        }
+
+        assertThat(paths.stream().filter(Files::exists)).isEqualTo(paths.subList(2, 4));
     }
 
     @Test

@@ -4,7 +4,10 @@ import io.tidewater.core.Deadline;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Local, bounded, checksummed copies of immutable objects. Calls block. */
+/**
+ * Local, bounded, checksummed copies of immutable objects. The second folder in a key is its table's ID in hexadecimal, and copies
+ * last only as long as that table. Calls block.
+ */
 public interface FileCache {
     /** A local file that stays in place until this is closed. */
     interface Lease extends AutoCloseable {
