@@ -20,6 +20,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
@@ -375,6 +376,38 @@ class UpkeepTest {
         cluster.node(0).lake().durableTables().drop(purged, deadline());
 
         await("it is finished with", () -> cluster.store.keys(Keys.DROPPED).isEmpty());
+    }
+
+    @Test
+    void aKeyThatTheStoreKeepsIsNamedAndHoldsUpNoOtherPurge() {
+        start(Tables.readings(3));
+        List<Long> tables = LongStream.rangeClosed(1, 6)
+                .map(number -> Tables.ID + number)
+                .boxed()
+                .toList();
+        List<String> files =
+                tables.stream().map(id -> Keys.dataFile(id, 1, 7, 0, "n1")).toList();
+        List<String> held = List.of(files.get(0), files.get(2), files.get(4));
+        files.forEach(key -> cluster.store.put(key, new byte[1], deadline()));
+        cluster.store.isHeld = held::contains;
+
+        tables.forEach(id -> cluster.node(0).lake().durableTables().drop(id, deadline()));
+
+        await(
+                "the others are finished with",
+                () -> cluster.store.keys(Keys.DROPPED).size() == held.size());
+        assertThat(cluster.store.keys("tables/"))
+                .containsAll(held)
+                .doesNotContain(files.get(1), files.get(3), files.get(5));
+        Background background = cluster.node(0).host().context().background();
+        await(
+                "the key is named",
+                () -> background.failing().toString().contains(held.getFirst() + " (under a legal hold)"));
+        cluster.store.isHeld = _ -> false;
+        await(
+                "all are finished with",
+                () -> cluster.store.keys(Keys.DROPPED).isEmpty()
+                        && background.failing().isEmpty());
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.format.Loans;
+import io.tidewater.spi.objects.Undeleted;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
@@ -45,15 +46,24 @@ final class Collector implements AutoCloseable {
             loans = lender.loans(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
             inUse.addAll(lent());
             List<String> keys = garbage.deletable(horizon, inUse);
-            keys.stream().gather(Gatherers.windowFixed(KEYS_PER_DELETE)).forEach(some -> {
-                // The store may have gone back, and a deposed committer may not have known all the nodes to ask.
-                duty.committer().confirmStanding();
-                duty.backgroundStore().delete(some, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
-                garbage.deleted(some);
-                deleted.add(some.size());
-            });
+            Undeleted undeleted = keys.stream()
+                    .gather(Gatherers.windowFixed(KEYS_PER_DELETE))
+                    .map(this::delete)
+                    .reduce(Undeleted.NONE, Undeleted::plus);
+            undeleted.requireNone();
         }
         return Math.clamp(duty.settings().graceMillis() / 10, 50, 5_000);
+    }
+
+    private Undeleted delete(List<String> keys) {
+        // The store may have gone back, and a deposed committer may not have known all the nodes to ask.
+        duty.committer().confirmStanding();
+        Undeleted undeleted =
+                duty.backgroundStore().delete(keys, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
+        List<String> removed = undeleted.removedOf(keys);
+        garbage.deleted(removed);
+        deleted.add(removed.size());
+        return undeleted;
     }
 
     private List<Garbage.Versions> lent() {

@@ -10,6 +10,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.Undeleted;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.table.TableDefinition;
@@ -18,11 +19,13 @@ import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Erases dropped tables whose time is up, and deletes the objects of erased ones. The running node with the lowest ID looks
@@ -42,15 +45,19 @@ public final class Janitor implements AutoCloseable {
 
     private final AtomicBoolean asked = new AtomicBoolean();
 
-    // Owned by the task.
-    private final Map<Long, Dropped> tables = new HashMap<>();
+    /** Only the task changes it. */
+    private final Map<Long, Dropped> tables = new ConcurrentHashMap<>();
 
     private static final class Dropped {
         final PinSurvey pins;
+        /** One table's failure must not hold up the others. */
+        final Trouble trouble;
+
         long notBeforeMillis;
 
-        Dropped(PinSurvey pins, long notBeforeMillis) {
+        Dropped(PinSurvey pins, Trouble trouble, long notBeforeMillis) {
             this.pins = pins;
+            this.trouble = trouble;
             this.notBeforeMillis = notBeforeMillis;
         }
     }
@@ -84,11 +91,14 @@ public final class Janitor implements AutoCloseable {
                     CommitterTerm.STORE_TIMEOUT_MILLIS,
                     keys -> keys.forEach(key -> tables.computeIfAbsent(
                             Keys.tableOfDropped(key),
-                            id -> new Dropped(new PinSurvey(id, node.peers(), cluster, settings), notBeforeMillis))));
+                            id -> new Dropped(
+                                    new PinSurvey(id, node.peers(), cluster, settings),
+                                    node.background().trouble("Deleting a dropped table", Background.NO_TABLE),
+                                    notBeforeMillis))));
         } else {
             erasing.succeeded();
         }
-        tables.entrySet().removeIf(table -> purge(table.getKey(), table.getValue()));
+        tables.entrySet().removeIf(table -> tryPurge(table.getKey(), table.getValue()));
         long pauseMillis =
                 tables.isEmpty() ? settings.sweepIntervalMillis() : Math.clamp(settings.graceMillis() / 4, 50, 5_000);
         return erasing.error().isEmpty() ? pauseMillis : Math.min(pauseMillis, RETRY_MILLIS);
@@ -116,11 +126,23 @@ public final class Janitor implements AutoCloseable {
         }
     }
 
-    /** Returns whether the table is finished with: a listing, a grace period after the last deletion, found nothing. */
-    private boolean purge(long tableId, Dropped table) {
+    /** Returns whether the table is finished with. */
+    private boolean tryPurge(long tableId, Dropped table) {
         if (Threads.nowMillis() < table.notBeforeMillis) {
             return false;
         }
+        try {
+            boolean finished = purge(tableId, table);
+            table.trouble.succeeded();
+            return finished;
+        } catch (RuntimeException e) {
+            table.trouble.failed(e);
+            return false;
+        }
+    }
+
+    /** It is finished when a listing, a grace period after the last deletion, finds nothing. */
+    private boolean purge(long tableId, Dropped table) {
         if (!isBuried(tableId)) {
             return true;
         }
@@ -128,19 +150,21 @@ public final class Janitor implements AutoCloseable {
             return false;
         }
         AtomicBoolean found = new AtomicBoolean();
+        AtomicReference<Undeleted> undeleted = new AtomicReference<>(Undeleted.NONE);
         store.forEachPage(Keys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream().filter(Keys::isVersioned).toList();
             if (!objects.isEmpty()) {
                 found.set(true);
                 if (isBuried(tableId)) {
-                    delete(objects);
+                    undeleted.accumulateAndGet(delete(objects), Undeleted::plus);
                 }
             }
         });
         table.notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
+        Objects.requireNonNull(undeleted.get()).requireNone();
         if (!found.get()) {
-            delete(List.of(Keys.loans(tableId)));
-            delete(List.of(Keys.dropped(tableId)));
+            delete(List.of(Keys.loans(tableId))).requireNone();
+            delete(List.of(Keys.dropped(tableId))).requireNone();
         }
         return !found.get();
     }
@@ -150,8 +174,8 @@ public final class Janitor implements AutoCloseable {
         return store.isBuried(tableId, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
     }
 
-    private void delete(List<String> keys) {
-        store.objects().delete(keys, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
+    private Undeleted delete(List<String> keys) {
+        return store.objects().delete(keys, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
     }
 
     private boolean isLowestNode() {
@@ -166,5 +190,6 @@ public final class Janitor implements AutoCloseable {
     public void close() {
         task.close();
         erasing.close();
+        tables.values().forEach(table -> table.trouble.close());
     }
 }

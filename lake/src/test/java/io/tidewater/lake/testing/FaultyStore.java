@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.spi.objects.CheckedFile;
+import io.tidewater.spi.objects.Undeleted;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,7 +14,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A store whose conditional PUTs lose their replies or land late, and whose uploads can be held. */
@@ -45,6 +48,7 @@ public class FaultyStore extends MemoryObjectStore {
 
     public volatile boolean refusesUploads;
     public volatile boolean refusesDeletions;
+    public volatile Predicate<String> isHeld = _ -> false;
 
     private final Queue<Runnable> latePuts = new ConcurrentLinkedQueue<>();
 
@@ -110,9 +114,11 @@ public class FaultyStore extends MemoryObjectStore {
     }
 
     @Override
-    public void delete(Collection<String> keys, Deadline deadline) {
+    public Undeleted delete(Collection<String> keys, Deadline deadline) {
         refuseIf(refusesDeletions);
-        super.delete(keys, deadline);
+        Undeleted held = new Undeleted(
+                keys.stream().filter(isHeld).collect(Collectors.toMap(key -> key, _ -> "under a legal hold")));
+        return super.delete(held.removedOf(keys), deadline).plus(held);
     }
 
     private static void refuseIf(boolean refuses) {

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * interrupt closes the socket, so only an {@link Mode#UPLOAD} waits past its deadline.
  */
 public final class StorePolicy implements AutoCloseable {
-    private static final long FIRST_BACKOFF_MILLIS = 40;
-    private static final long MAX_BACKOFF_MILLIS = 2_000;
+    static final long FIRST_BACKOFF_MILLIS = 40;
+    static final long MAX_BACKOFF_MILLIS = 2_000;
+
     private static final long STALL_MILLIS = 1_000;
     private static final long PATIENT_BYTES_PER_MILLI = 1_000;
     private static final int SMALL_BYTES = 512 << 10;
@@ -147,7 +148,8 @@ public final class StorePolicy implements AutoCloseable {
                 return attempt(
                         request, priority, runsOn ? Deadline.afterMillis(Long.MAX_VALUE) : deadline, timeoutMillis);
             } catch (AttemptFailure failure) {
-                last = failure;
+                // An attempt that the caller's deadline cut short says less than the store's earlier answer.
+                last = last != null && deadline.hasPassed() ? last : failure;
             } finally {
                 gate.leave();
             }

@@ -5,10 +5,13 @@ import io.tidewater.objects.policy.AttemptFailure.Kind;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore.Entry;
 import io.tidewater.spi.objects.ObjectStore.Versioned;
+import io.tidewater.spi.objects.Undeleted;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +33,7 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.sts.model.StsException;
 
 /** Single attempts at S3's calls. Each returns a definite answer, or throws {@link AttemptFailure}. */
@@ -38,6 +42,11 @@ final class S3Calls implements AutoCloseable {
     private static final int CONNECTIONS_FOR_PROBES = 64;
     private static final Set<String> PASSING_CLIENT_ERRORS =
             Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "OperationAborted");
+    private static final Map<String, Kind> PASSING_KEY_ERRORS = Map.of(
+            "SlowDown", Kind.THROTTLED,
+            "ServiceUnavailable", Kind.THROTTLED,
+            "InternalError", Kind.BROKEN,
+            "OperationAborted", Kind.BROKEN);
     private static final Set<String> CONDITION_UNMET =
             Set.of("PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey");
 
@@ -54,6 +63,9 @@ final class S3Calls implements AutoCloseable {
         prefix = settings.get(StoreSettings.PREFIX);
         s3 = S3Client.builder()
                 .endpointOverride(endpoint)
+                // The environment can switch these on, and the SDK then refuses an endpoint that is given outright.
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
                 .forcePathStyle(true)
                 .region(Region.of(settings.get(StoreSettings.REGION)))
                 .credentialsProvider(credentials)
@@ -163,18 +175,24 @@ final class S3Calls implements AutoCloseable {
                 .orElse(List.of()));
     }
 
-    /** Returns how many keys are now absent, which is all of them. */
-    int delete(List<String> keys) {
+    /** The store answers for each key by itself. An error that may pass fails the attempt, so that all are sent again. */
+    Undeleted delete(List<String> keys) {
         List<ObjectIdentifier> objects = keys.stream()
                 .map(key -> ObjectIdentifier.builder().key(prefix + key).build())
                 .toList();
         var errors = call(() -> s3.deleteObjects(request -> request.bucket(bucket)
                         .delete(delete -> delete.objects(objects).quiet(true)))
                 .errors());
-        if (!errors.isEmpty()) {
-            throw new AttemptFailure(Kind.BROKEN, errors.getFirst().toString(), null);
+        Map<String, String> reasons = new HashMap<>();
+        for (S3Error error : errors) {
+            String reason = error.code() + ": " + error.message();
+            Kind passing = PASSING_KEY_ERRORS.get(String.valueOf(error.code()));
+            if (passing != null) {
+                throw new AttemptFailure(passing, reason, null);
+            }
+            reasons.put(error.key().substring(prefix.length()), reason);
         }
-        return keys.size();
+        return new Undeleted(reasons);
     }
 
     String beginUpload(String key) {

@@ -3,11 +3,14 @@ package io.tidewater.objects.s3;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.objects.policy.AttemptFailure;
+import io.tidewater.objects.policy.KeyBackoff;
 import io.tidewater.objects.policy.StorePolicy;
 import io.tidewater.objects.policy.StorePolicy.Mode;
 import io.tidewater.objects.policy.StorePolicy.Request;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.Undeleted;
 import java.io.ByteArrayInputStream;
 import java.util.Collection;
 import java.util.List;
@@ -18,17 +21,24 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /** One endpoint's calls under its policy, at one priority. */
-record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, LongAdder bytesWritten, Priority priority)
+record S3ObjectStore(
+        S3Calls calls,
+        StorePolicy policy,
+        KeyBackoff conditionalPuts,
+        LongAdder bytesRead,
+        LongAdder bytesWritten,
+        Priority priority)
         implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final int MAX_KEYS_IN_DELETE = 1_000;
 
     @Override
     public ObjectStore at(Priority other) {
-        return new S3ObjectStore(calls, policy, bytesRead, bytesWritten, other);
+        return new S3ObjectStore(calls, policy, conditionalPuts, bytesRead, bytesWritten, other);
     }
 
     @Override
@@ -62,9 +72,17 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
     public Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline) {
         try {
             bytesWritten.add(bytes.length);
-            return perform(
+            Optional<String> taken = perform(
                     Mode.ONCE, "replace " + key, bytes.length, () -> calls.putIf(key, bodyOf(bytes), etag), deadline);
+            conditionalPuts.reset(key);
+            return taken;
         } catch (TidewaterException e) {
+            // After silence the PUT may well have landed, so the caller reads back at once.
+            if (e.getCause() instanceof AttemptFailure failure
+                    && failure.getCause() instanceof AwsServiceException
+                    && (conditionalPuts.pauseAfterError(key) || failure.kind() == AttemptFailure.Kind.REFUSED)) {
+                throw e;
+            }
             LOG.info("The outcome is unknown. {}", e.getMessage());
             return Optional.empty();
         }
@@ -76,11 +94,12 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
     }
 
     @Override
-    public void delete(Collection<String> keys, Deadline deadline) {
-        keys.stream()
+    public Undeleted delete(Collection<String> keys, Deadline deadline) {
+        return keys.stream()
                 .gather(Gatherers.windowFixed(MAX_KEYS_IN_DELETE))
-                .forEach(group -> perform(
-                        Mode.WRITE, "delete " + group.size() + " objects", 0, () -> calls.delete(group), deadline));
+                .map(group -> perform(
+                        Mode.WRITE, "delete " + group.size() + " objects", 0, () -> calls.delete(group), deadline))
+                .reduce(Undeleted.NONE, Undeleted::plus);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.Undeleted;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -68,10 +69,10 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
-    public void delete(Collection<String> keys, Deadline deadline) {
-        keys.stream()
-                .collect(Collectors.groupingBy(this::shardOf))
-                .forEach((shard, itsKeys) -> shard.delete(itsKeys, deadline));
+    public Undeleted delete(Collection<String> keys, Deadline deadline) {
+        return keys.stream().collect(Collectors.groupingBy(this::shardOf)).entrySet().stream()
+                .map(shard -> shard.getKey().delete(shard.getValue(), deadline))
+                .reduce(Undeleted.NONE, Undeleted::plus);
     }
 
     @Override

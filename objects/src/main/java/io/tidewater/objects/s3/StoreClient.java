@@ -1,5 +1,6 @@
 package io.tidewater.objects.s3;
 
+import io.tidewater.objects.policy.KeyBackoff;
 import io.tidewater.objects.policy.StorePolicy;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
@@ -32,7 +33,8 @@ public final class StoreClient implements AutoCloseable {
             S3Calls calls = new S3Calls(url, settings, credentials.provider());
             String labels = urls.size() == 1 ? "" : "{endpoint=\"" + endpoints.size() + "\"}";
             StorePolicy policy = new StorePolicy(maxRequests, timeoutMillis, calls::probe, metrics, labels);
-            endpoints.add(new S3ObjectStore(calls, policy, read, written, ObjectStore.Priority.URGENT));
+            endpoints.add(
+                    new S3ObjectStore(calls, policy, new KeyBackoff(), read, written, ObjectStore.Priority.URGENT));
         }
         store = endpoints.size() == 1 ? endpoints.getFirst() : new ShardedStore(List.copyOf(endpoints));
     }

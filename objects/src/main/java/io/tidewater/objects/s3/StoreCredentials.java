@@ -162,6 +162,8 @@ final class StoreCredentials implements AutoCloseable {
     private StsClient sts(AwsCredentialsProvider caller) {
         return own(StsClient.builder()
                 .endpointOverride(settings.get(StoreSettings.STS_URL).orElseThrow())
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
                 .region(Region.of(settings.get(StoreSettings.REGION)))
                 .credentialsProvider(caller)
                 .defaultsMode(DefaultsMode.LEGACY)

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -15,6 +18,8 @@ import io.tidewater.spi.testing.Waiting;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,16 +50,19 @@ class StoreClientTest {
     private final Metrics metrics = new Metrics();
     private StoreServer server;
     private ObjectStore store;
+    private HttpServer mock;
 
     @BeforeEach
     void start() throws IOException {
         server = serve("store", 0);
         store = connect(Map.of());
+        mock = HttpServer.create();
     }
 
     @AfterEach
     void stop() {
         clients.forEach(StoreClient::close);
+        mock.stop(0);
         server.close();
     }
 
@@ -105,6 +114,56 @@ class StoreClientTest {
                 .isEqualTo(3);
         server.setFaults(Faults.NONE);
         assertThat(store.get("pointer", later()).orElseThrow().bytes()).isEqualTo(bytes("2"));
+    }
+
+    @Test
+    void conditionalPutsThatGetErrorsPauseLongerEachTimeAndThenGiveTheReason() throws IOException {
+        AtomicInteger puts = new AtomicInteger();
+        ObjectStore throttling = connectToMock(request -> {
+            boolean isPut = request.getRequestMethod().equals("PUT");
+            puts.addAndGet(isPut ? 1 : 0);
+            reply(
+                    request,
+                    isPut ? 503 : 404,
+                    "<Error><Code>%s</Code></Error>".formatted(isPut ? "SlowDown" : "NoSuchKey"));
+        });
+        long startMillis = Deadline.nowMillis();
+
+        assertThatThrownBy(() ->
+                        IntStream.range(0, 20).forEach(_ -> throttling.putIf("pointer", bytes("1"), null, later())))
+                .hasMessageContaining("SlowDown");
+
+        assertThat(puts).hasValue(7);
+        assertThat(Deadline.nowMillis() - startMillis).isGreaterThan(2_000);
+        assertThatThrownBy(() -> connect(Map.of("store.secret_key", "wrong")).putIf("a", bytes("1"), null, later()))
+                .hasMessageContaining("SignatureDoesNotMatch");
+    }
+
+    @Test
+    void keysThatTheStoreRefusesAreReturnedAndPassingErrorsAreRetried() throws IOException {
+        AtomicInteger requests = new AtomicInteger();
+        ObjectStore holding = connectToMock(request -> {
+            boolean isDelete = request.getRequestMethod().equals("POST");
+            reply(
+                    request,
+                    200,
+                    "<DeleteResult><Error><Key>lake/a</Key><Code>%s</Code><Message>No</Message></Error></DeleteResult>"
+                            .formatted(isDelete && requests.getAndIncrement() == 0 ? "InternalError" : "AccessDenied"));
+        });
+
+        assertThat(holding.delete(List.of("a", "b"), later()).reasons()).isEqualTo(Map.of("a", "AccessDenied: No"));
+        assertThat(requests).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"aws.useFipsEndpoint", "aws.useDualstackEndpoint"})
+    void theSdksSwitchesForChoosingAnEndpointAreIgnored(String property) {
+        System.setProperty(property, "true");
+        try {
+            assertThat(connect(Map.of()).get("a", Deadline.afterMillis(5_000))).isEmpty();
+        } finally {
+            System.clearProperty(property);
+        }
     }
 
     @Test
@@ -218,6 +277,22 @@ class StoreClientTest {
         settings.putAll(overrides);
         clients.add(new StoreClient(new Settings(settings), metrics));
         return clients.getLast().store();
+    }
+
+    private ObjectStore connectToMock(HttpHandler handler) throws IOException {
+        mock.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        mock.createContext("/", handler);
+        mock.start();
+        return connect(
+                Map.of("store.url", "http://127.0.0.1:" + mock.getAddress().getPort()));
+    }
+
+    private static void reply(HttpExchange request, int status, String body) throws IOException {
+        try (request) {
+            request.getRequestBody().readAllBytes();
+            request.sendResponseHeaders(status, body.length());
+            request.getResponseBody().write(bytes(body));
+        }
     }
 
     private static List<String> keys(ObjectStore store) {

@@ -70,7 +70,9 @@ public interface ObjectStore {
     void putFile(String key, CheckedFile file, Deadline deadline);
 
     /**
-     * Makes one attempt at a conditional PUT. With a null {@code etag} the key must be absent.
+     * Makes one attempt at a conditional PUT. With a null {@code etag} the key must be absent. If the store answers with an
+     * error, it pauses before it returns, longer each time for the same key. If the error is a refusal or has lasted for seconds, it
+     * fails with the store's reason, and the outcome is unknown then too.
      *
      * @return the new ETag, or empty if the outcome is unknown, as after a timeout, 409 or 412: read back
      */
@@ -79,7 +81,8 @@ public interface ObjectStore {
     /** One page of the keys with this prefix that sort after {@code startAfter}. It is empty at the end. */
     List<Entry> list(String prefix, String startAfter, Deadline deadline);
 
-    void delete(Collection<String> keys, Deadline deadline);
+    /** Deletes all the keys but those that the store refuses one by one, which it returns. */
+    Undeleted delete(Collection<String> keys, Deadline deadline);
 
     /** The {@code s3://} location of a key, for Iceberg's metadata. */
     String locationOf(String key);

@@ -6,6 +6,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.Undeleted;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -93,9 +94,10 @@ public class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public synchronized void delete(Collection<String> keys, Deadline deadline) {
+    public synchronized Undeleted delete(Collection<String> keys, Deadline deadline) {
         requireUp();
         keys.forEach(objects::remove);
+        return Undeleted.NONE;
     }
 
     @Override
