@@ -196,7 +196,8 @@ final class OutputFile {
         Util.writeOffsetIndex(offsetIndex(chunk), indexes);
         described.setOffset_index_length(indexes.at - (int) described.getOffset_index_offset());
         if ((FileColumns.isIndexed(table, column.fieldId()) || isClustered(chunk))
-                && !extent.equals(Extent.Special.UNKNOWN)) {
+                && !extent.equals(Extent.Special.UNKNOWN)
+                && !(extent instanceof Extent.WideNumbers)) {
             described.setColumn_index_offset(indexes.at);
             Util.writeColumnIndex(columnIndex(column.type(), chunk), indexes);
             described.setColumn_index_length(indexes.at - (int) described.getColumn_index_offset());
@@ -250,6 +251,9 @@ final class OutputFile {
         ColumnType type = columns.get(index).type();
         if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof Extent.Numbers numbers) {
             return BigInteger.valueOf(upper ? numbers.upper() : numbers.lower()).toByteArray();
+        }
+        if (extents[index] instanceof Extent.WideNumbers numbers) {
+            return (upper ? numbers.upper() : numbers.lower()).toByteArray();
         }
         return Storage.boundOf(extents[index], type, upper);
     }

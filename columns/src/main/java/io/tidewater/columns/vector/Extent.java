@@ -5,6 +5,7 @@ import static io.tidewater.columns.vector.Extent.Special.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.schema.ColumnType;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -23,10 +24,13 @@ public sealed interface Extent {
 
     record Numbers(long lower, long upper) implements Extent {}
 
+    /** The unscaled values of a decimal of over 18 digits. Only outside readers use them. */
+    record WideNumbers(BigInteger lower, BigInteger upper) implements Extent {}
+
     /** Compared as unsigned bytes. */
     record Strings(byte[] lower, byte[] upper) implements Extent {}
 
-    /** Of {@code words[from..to)}, none of them null. Only the types that filters can name get bounds. */
+    /** Of {@code words[from..to)}, none of them null. Floating-point numbers, booleans and blobs get no bounds. */
     static Extent of(Values column, long[] words, int from, int to) {
         if (from == to) {
             return EMPTY;
@@ -39,6 +43,13 @@ public sealed interface Extent {
                 greatest = Math.max(greatest, words[index]);
             }
             return new Numbers(least, greatest);
+        }
+        if (column.type.kind() == ColumnType.Kind.DECIMAL) {
+            for (int index = from; index < to; index++) {
+                least = compareSigned(column, words[index], least) < 0 ? words[index] : least;
+                greatest = compareSigned(column, words[index], greatest) > 0 ? words[index] : greatest;
+            }
+            return new WideNumbers(new BigInteger(column.bytesOf(least)), new BigInteger(column.bytesOf(greatest)));
         }
         if (column.type.kind() != ColumnType.Kind.TEXT && column.type.kind() != ColumnType.Kind.UUID) {
             return UNKNOWN;
@@ -68,6 +79,9 @@ public sealed interface Extent {
         if (this instanceof Numbers(long lower, long upper) && other instanceof Numbers numbers) {
             return new Numbers(Math.min(lower, numbers.lower()), Math.max(upper, numbers.upper()));
         }
+        if (this instanceof WideNumbers(BigInteger lower, BigInteger upper) && other instanceof WideNumbers numbers) {
+            return new WideNumbers(lower.min(numbers.lower()), upper.max(numbers.upper()));
+        }
         if (this instanceof Strings(byte[] lower, byte[] upper) && other instanceof Strings strings) {
             return new Strings(
                     Arrays.compareUnsigned(lower, strings.lower()) <= 0 ? lower : strings.lower(),
@@ -90,7 +104,7 @@ public sealed interface Extent {
     /** One bound as {@link #parse} takes it, or null if there is none. A number is stored in {@code numberBytes}. */
     default byte @Nullable [] bytes(int numberBytes, boolean upper) {
         return switch (this) {
-            case Special _ -> null;
+            case Special _, WideNumbers _ -> null;
             case Strings strings -> upper ? strings.upper() : strings.lower();
             case Numbers numbers ->
                 Arrays.copyOf(
@@ -100,6 +114,12 @@ public sealed interface Extent {
                                 .array(),
                         numberBytes);
         };
+    }
+
+    /** Two's complement, big-endian. */
+    private static int compareSigned(Values column, long left, long right) {
+        int first = Byte.compare(column.heap.array[Values.offsetOf(left)], column.heap.array[Values.offsetOf(right)]);
+        return first != 0 ? first : column.compareSpans(left, right);
     }
 
     private static long number(byte[] bytes) {

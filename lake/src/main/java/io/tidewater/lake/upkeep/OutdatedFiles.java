@@ -8,6 +8,8 @@ import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  *   <li>Release 0.2.0 and earlier ones gave UUIDs bounds in the footer, by which Iceberg's Java reader skips rows that
  *       match. Only those releases listed UUID columns in a manifest's statistics.
  *   <li>Releases before 0.4.0 left dots in a file's column names, which pyiceberg takes for a path.
+ *   <li>Releases before 0.5.0 listed decimals of over 18 digits without bounds, and polars skips such a file under a filter.
  * </ul>
  */
 public final class OutdatedFiles {
@@ -44,7 +47,17 @@ public final class OutdatedFiles {
 
     public static boolean isOutdated(TableDefinition table, FileEntry entry) {
         return uuidsOf(table).anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null)
-                || (!Keys.escapesDots(entry.file()) && hasHadDots(table));
+                || (!Keys.escapesDots(entry.file()) && hasHadDots(table))
+                || wideDecimalsOf(table).anyMatch(decimal -> lacksBounds(entry.file(), decimal));
+    }
+
+    private static boolean lacksBounds(DataFile file, Column column) {
+        ColumnBounds bounds = Bounds.of(file, column.fieldId());
+        return bounds != null && bounds.lower() == null && bounds.nullCount() != file.rowCount();
+    }
+
+    private static Stream<Column> wideDecimalsOf(TableDefinition table) {
+        return table.schema().columns().stream().filter(column -> column.type().precision() > 18);
     }
 
     /** A file has the names of its own time. */
@@ -63,7 +76,7 @@ public final class OutdatedFiles {
         TableDefinition table = version.root().table();
         searching = false;
         boolean hasHadDots = hasHadDots(table);
-        if (uuidsOf(table).findAny().isEmpty() && !hasHadDots) {
+        if (Stream.concat(uuidsOf(table), wideDecimalsOf(table)).findAny().isEmpty() && !hasHadDots) {
             return List.of();
         }
         if (hasHadDots != seeksDots) {

@@ -10,6 +10,7 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -31,6 +32,23 @@ class OutdatedFilesTest {
                 assertThat(new OutdatedFiles().next(version.known()))
                         .extracting(FileEntry::key)
                         .isEqualTo(isOutdated ? List.of(old.key()) : List.of());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"19, 0, , true", "19, 1, , false", "19, 0, 5, false", "18, 0, 5, false"})
+    void aFileIsOutdatedIfItsWideDecimalsHaveNoBounds(int precision, int nulls, Byte value, boolean isOutdated) {
+        TableDefinition table = Tables.withColumns(
+                Tables.readings(1),
+                List.of(Tables.KEY, Tables.TIME, new Column(5, "price", ColumnType.decimal(precision, 2), true)));
+        byte[] bound = value == null ? null : new byte[] {value};
+        try (LoneTable lone = new LoneTable(table, new FaultyStore())) {
+            String key = Keys.dataFile(Tables.ID, lone.root().version(), 7, 0, "n1");
+            lone.append(Keys.describe(key, 8, 1, List.of(new ColumnBounds(5, nulls, bound, bound))));
+
+            try (PinnedVersion version = lone.pin()) {
+                assertThat(new OutdatedFiles().next(version.known())).hasSize(isOutdated ? 1 : 0);
             }
         }
     }
