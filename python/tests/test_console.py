@@ -10,6 +10,19 @@ from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
+# The pixels, as fractions of the chart's width and height, that have the first series' colour.
+FIRST_SERIES_PIXELS = """
+    const canvas = document.querySelector("#chart canvas");
+    const { data, width } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+    const found = [];
+    for (let at = 0; at < data.length; at += 4) {
+      if (data[at] === 0x14 && data[at + 1] === 0x80 && data[at + 2] === 0x9e && data[at + 3] === 255) {
+        found.push([((at / 4) % width) / width, Math.floor(at / 4 / width) / canvas.height]);
+      }
+    }
+    return found;
+"""
+
 RECORD_LABELS = """
     const fillText = CanvasRenderingContext2D.prototype.fillText;
     window.labels = [];
@@ -271,6 +284,42 @@ def test_ample_headroom_does_not_claim_that_nothing_fills(browser):
            })"""
     )
     assert shown == "over 24 h"
+
+
+def test_runs_of_readings_narrower_than_a_pixel_are_drawn(browser):
+    chart_labels(
+        browser,
+        """SELECT TIMESTAMP '2027-01-05' + day * INTERVAL 1 DAY + i * INTERVAL 1 SECOND AS ts, if(i = 1, 900, 5) AS wh
+        FROM range(2) AS t(day), range(3) AS u(i) ORDER BY 1""",
+    )
+
+    corners = {(x > 0.5, y > 0.4) for x, y in browser.execute_script(FIRST_SERIES_PIXELS)}
+    assert len(corners) == 4
+
+
+@pytest.mark.parametrize("count", [2, 30])
+def test_a_repeated_time_changes_no_line_and_both_its_readings_are_drawn(browser, count):
+    chart_labels(
+        browser,
+        f"""SELECT TIMESTAMP '2027-01-05' + i * INTERVAL 1 MINUTE AS ts, wh, 230 + i AS volts
+        FROM (SELECT i, i AS wh FROM range({count}) AS t(i) UNION ALL SELECT 1, 9000) ORDER BY ALL""",
+    )
+
+    assert legend(browser) == ["wh", "volts"]
+    assert min(y for _, y in browser.execute_script(FIRST_SERIES_PIXELS)) < 0.3
+    assert "no place" not in text_of(browser, "chart")
+
+
+def test_a_repeated_row_keeps_the_lines_of_its_groups(browser):
+    chart_labels(
+        browser,
+        """SELECT TIMESTAMP '2027-01-05' + i * INTERVAL 1 MINUTE AS ts, feeder, wh, 230 AS volts FROM (
+          SELECT i, feeder, 10 * i + feeder AS wh FROM range(9) AS t(i), range(2) AS u(feeder)
+          UNION ALL SELECT 1, 1, 500
+        ) ORDER BY ALL""",
+    )
+
+    assert legend(browser) == ["wh, feeder 0", "volts, feeder 0", "wh, feeder 1", "volts, feeder 1"]
 
 
 def test_a_chart_draws_every_row_or_says_how_many_it_lacks(browser):

@@ -96,6 +96,7 @@ def test_the_console_keeps_nothing_of_one_key_for_the_next(secure, table):
         secure.run("key revoke", key.split("_")[1])
         sign_in(browser, secure.new_key("successor", "--write", table))
         assert "a secret" not in browser.execute_script(shown)
+        wait_for_text(browser, "stages", "This key may read no table")
 
         run(browser, "SELECT 'a secret'")
         wait_for_text(browser, "result", "a secret")

@@ -56,7 +56,8 @@ public final class ConsoleOverview {
                 .map(table -> services.stages().progress(table.id(), deadline));
 
         ObjectNode body = Json.object()
-                .putPOJO("tables", tables.stream().map(TableDefinition::name).toList());
+                .putPOJO("tables", tables.stream().map(TableDefinition::name).toList())
+                .put("reads_all", exchange.access().allows(Access.Right.READ, ""));
         ArrayNode nodesJson = body.putArray("nodes");
         nodes.rows(exchange.access(), deadline).forEach(row -> {
             ObjectNode node = nodesJson.addObject();

@@ -10,6 +10,7 @@ const COLOURS = ["#14809e", "#e0622b", "#7b5ea7", "#4c9a2a", "#c2417f", "#b8950f
 const PLOT_HEIGHT = 240;
 const FONT = "12px system-ui, sans-serif";
 const MAX_LETTERS = 40;
+const MIN_LINE_PIXELS = 6;
 const DAY = 86_400;
 
 /** Steps in seconds. Ticks are their multiples, so they fall on round times in UTC whatever the browser's zone. */
@@ -46,27 +47,43 @@ function bottomAxis({ kind, labels, labelOf }, width) {
   return { margin: 10, axis: { ...axis, rotate: upright ? 90 : 0, size: upright ? widthOf(names) + 25 : 35 } };
 }
 
-/** The points that no line touches, which would otherwise not show. */
-function lonePoints(plot, index) {
-  const values = plot.data[index];
-  const given = [...values.keys()].filter((at) => values[at] !== undefined);
-  const has = (place) => typeof values[given[place]] === "number";
-  return given.filter((_, place) => has(place) && !has(place - 1) && !has(place + 1));
+/** The points of each run between gaps that is too narrow to show as a line. */
+function dottedPoints(plot, index) {
+  const runs = [[]];
+  plot.data[index].forEach((value, at) => {
+    if (value === null) {
+      runs.push([]);
+    } else if (value !== undefined) {
+      runs.at(-1).push(at);
+    }
+  });
+  const pixelOf = (at) => plot.valToPos(plot.data[0][at], "x");
+  return runs.filter((run) => run.length && pixelOf(run.at(-1)) - pixelOf(run[0]) < MIN_LINE_PIXELS).flat();
 }
+
+/** Each place, as often as any series has values there, with the number of the value. */
+function slotsOf(series) {
+  const places = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((one, other) => one - other);
+  return places.flatMap((place) => {
+    const length = 1 + Math.max(...series.map(({ repeats }) => repeats?.get(place)?.length ?? 0));
+    return Array.from({ length }, (_, number) => [place, number]);
+  });
+}
+
+/** To uPlot, null is a gap, and undefined is a slot that belongs to another series. */
+const valueAt = ({ points, repeats }, [place, number]) =>
+  number ? repeats.get(place)?.[number - 1] : points.get(place);
 
 function draw(chart, series, box) {
   const isBars = chart.kind === "bars";
-  const places = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((one, other) => one - other);
+  const slots = slotsOf(series);
+  const places = slots.map(([place]) => place);
   const { axis, margin } = bottomAxis(chart, box.clientWidth);
   const look = { font: FONT, stroke: "#7d8f9b", grid: { stroke: "#7d8f9b33", width: 1 }, ticks: { show: false } };
-  // To uPlot, null is a gap, and undefined is a place that belongs to another series.
-  const absent = isBars ? null : undefined;
-  const numberAt = (points, place) => (points.has(place) ? points.get(place) : absent);
-  const heights = series.flatMap(({ points }) => [...points.values()]).filter((value) => value !== null);
+  const values = series.map((one) => slots.map((slot) => valueAt(one, slot)));
+  const heights = values.flat().filter(isNumber);
   const { placeOf, labelOf } = scaleOf(isBars ? [0, ...heights] : heights);
-  const data = series.map(({ points }) =>
-    places.map((place) => numberAt(points, place)).map((value) => (isNumber(value) ? placeOf(value) : value)),
-  );
+  const data = values.map((line) => line.map((value) => (isNumber(value) ? placeOf(value) : isBars ? null : value)));
   const options = {
     width: box.clientWidth,
     height: PLOT_HEIGHT + (axis.size ?? 50),
@@ -89,10 +106,10 @@ function draw(chart, series, box) {
         label,
         stroke: COLOURS[index],
         value: (_plot, _value, _series, at) =>
-          String((isBars ? [...points.values()][Math.round(places[at])] : points.get(places[at])) ?? "–"),
+          String((isBars ? [...points.values()][Math.round(places[at])] : values[index][at]) ?? "–"),
         ...(isBars
           ? { fill: COLOURS[index], width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } }
-          : { width: 2, points: { filter: lonePoints, fill: COLOURS[index] } }),
+          : { width: 2, points: { filter: dottedPoints, fill: COLOURS[index] } }),
       })),
     ],
   };

@@ -28,30 +28,43 @@ function withHoles(places) {
     : places;
 }
 
-/** Where a place has several rows, the next columns name the lines, as many as it takes to tell those rows apart. */
+/**
+ * How many columns tell the lines apart, counting the first. Columns without numbers do so wherever rows share a place. One with
+ * numbers may hold readings, of which a few were sent twice, so it does only if it takes over a third of the rows to lines of their own.
+ */
+function keyWidth(columns, rows) {
+  const surplus = (width) => rows.length - new Set(rows.map((row) => textOf(row.slice(0, width)))).size;
+  const numeric = numericColumns(columns, rows, 1);
+  let width = 1;
+  for (let wider = 2; wider <= numeric.at(-1) && surplus(width) > 0; wider++) {
+    const takesNumbers = numeric.some((column) => column >= width && column < wider);
+    if (surplus(width) - surplus(wider) > (takesNumbers ? rows.length / 3 : 0)) {
+      width = wider;
+    }
+  }
+  return width;
+}
+
 function lines(columns, allRows, placeOf) {
   const rows = allRows.filter((row) => row[0] !== null && Number.isFinite(placeOf(row)));
-  const firstValue = [...columns.keys()].find(
-    (count) => count && new Set(rows.map((row) => textOf(row.slice(0, count)))).size === rows.length,
-  );
-  if (!firstValue || !rows.length) {
-    return { series: [] };
-  }
+  const firstValue = keyWidth(columns, rows);
   const values = numericColumns(columns, rows, firstValue);
   const groups = [...Map.groupBy(rows, (row) => textOf(row.slice(1, firstValue))).values()];
   const series = groups.flatMap((group) => {
     const names = group[0].slice(1, firstValue).map((name, index) => `${columns[index + 1].name} ${textOf(name)}`);
-    return values.map((column) => ({
-      label: [columns[column].name, ...names].join(", "),
-      points: new Map([
-        ...withHoles(group.map(placeOf).sort((one, other) => one - other)).map((place) => [place, null]),
-        ...group.map((row) => [placeOf(row), isNumber(row[column]) ? row[column] : null]),
-      ]),
-    }));
+    const byPlace = Map.groupBy(group, placeOf);
+    const places = withHoles([...byPlace.keys()].sort((one, other) => one - other));
+    return values.map((column) => {
+      const numbersAt = (place) => (byPlace.get(place) ?? []).map((row) => row[column]).filter(isNumber);
+      return {
+        label: [columns[column].name, ...names].join(", "),
+        points: new Map(places.map((place) => [place, numbersAt(place)[0] ?? null])),
+        repeats: new Map(places.map((place) => [place, numbersAt(place).slice(1)])),
+      };
+    });
   });
-  const drawn = groups.reduce((count, group) => count + new Set(group.map(placeOf)).size, 0);
   const labels = new Map(rows.map((row) => [placeOf(row), textOf(row[0])]));
-  return { series, labels, rowsLeftOut: allRows.length - drawn };
+  return { series, labels, rowsLeftOut: allRows.length - rows.length };
 }
 
 /** Each row has a slot for each bar, and an empty one after them. */
@@ -72,7 +85,7 @@ function bars(columns, rows) {
 
 /**
  * Gives `kind`, the `labels` of the places along the bottom, and `series`, each with a `label` and its `points` by place.
- * `rowsLeftOut` counts the rows that have no place, or none of their own. There are no series if the result does not suit a chart.
+ * A line's further values at a place are its `repeats`. `rowsLeftOut` counts the rows that have no place. There are no series if the result does not suit a chart.
  */
 export function seriesOf(columns, rows) {
   if (rows.length < 2 || rows.length > MAX_ROWS) {

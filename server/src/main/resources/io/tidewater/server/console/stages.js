@@ -80,13 +80,14 @@ function laggardText({ lags, late, behind }) {
   return `${late} of ${lags.length} partitions behind; ${lines.join("; ")}`;
 }
 
-export function showStages({ tables, table, stages }) {
+export function showStages({ tables, table, stages, reads_all: readsAll }) {
   const chooser = byId("table");
   if (tables.join("\n") !== [...chooser.options].map((option) => option.value).join("\n")) {
     chooser.replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
   }
   if (!tables.length) {
-    byId("stages").replaceChildren(element("p", "", "There are no tables yet. Create one in the SQL box below."));
+    const why = readsAll ? "There are no tables yet. Create one in the SQL box below." : "This key may read no table.";
+    byId("stages").replaceChildren(element("p", "", why));
     byId("behind").replaceChildren();
     return;
   }
