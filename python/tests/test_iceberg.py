@@ -1,7 +1,9 @@
 """An outside Iceberg reader sees exactly the durable rows."""
 
 import uuid
+from decimal import Decimal
 
+import polars
 import pyarrow.parquet
 import pytest
 import urllib3
@@ -134,3 +136,44 @@ def test_files_of_many_pages_read_back(client, catalog, table):
 
     found = catalog.load_table(f"default.{table}").scan(selected_fields=tuple(rows[0])).to_arrow().to_pylist()
     assert sorted(found, key=lambda row: row["id"]) == sorted(rows, key=lambda row: row["id"])
+
+
+def test_polars_finds_a_value_of_each_type(cluster, client, catalog, table):
+    client.query(f"CREATE TABLE {table} ({COLUMNS})")
+    others = [{"id": number, "huge": Decimal(number - 2) * 10**27} for number in (2, 3, 4)]
+    client.producer(table).write([FULL, {"id": 1}, *others], "durable")
+    store = cluster.record["store"]
+    outside = catalog.load_table(f"default.{table}")
+    rows = polars.scan_iceberg(
+        outside,
+        storage_options={
+            "aws_endpoint_url": store["url"],
+            "aws_region": "us-east-1",
+            "aws_allow_http": "true",
+            "aws_access_key_id": store["access_key"],
+            "aws_secret_access_key": store["secret_key"],
+        },
+    )
+
+    full = rows.collect().sort("id").tail(1)
+    for name in FULL:
+        assert rows.filter(polars.col(name) == full[name][0]).collect()["id"].to_list() == [FULL["id"]], name
+    # Some engines answer min and max from the bounds alone, so they must be exact.
+    [huge] = [file["huge"] for file in outside.inspect.files()["readable_metrics"].to_pylist()]
+    assert (huge["lower_bound"], huge["upper_bound"]) == (FULL["huge"], 2 * 10**27)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "status", "kind"),
+    [
+        ("GET", "namespaces?parent=absent", 404, "NoSuchNamespaceException"),
+        ("GET", "namespaces/default/tables/absent", 404, "NoSuchTableException"),
+        ("GET", "namespaces/default/views/absent", 404, "NotFoundException"),
+        ("DELETE", "namespaces/default/tables/absent", 400, "BadRequestException"),
+    ],
+)
+def test_every_error_of_the_catalog_has_iceberg_s_form(cluster, method, path, status, kind):
+    answer = urllib3.request(method, f"{cluster.urls[0]}/iceberg/v1/{path}")
+
+    error = answer.json()["error"]
+    assert (answer.status, error["code"], error["type"]) == (status, status, kind)

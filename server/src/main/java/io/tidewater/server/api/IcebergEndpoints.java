@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.LakePart;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.IcebergErrors;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
@@ -20,6 +20,7 @@ import java.util.function.BiFunction;
 /** The reading half of Iceberg's REST catalog, with one namespace. Readers bring their own keys for the store. */
 public final class IcebergEndpoints {
     private static final String NAMESPACE = "default";
+    private static final String ONLY_NAMESPACE = "The only namespace is " + NAMESPACE;
     private static final String PREFIX = "/iceberg/v1";
     private static final long TIMEOUT_MILLIS = 30_000;
 
@@ -39,19 +40,18 @@ public final class IcebergEndpoints {
     private static void add(HttpRoutes routes, String path, BiFunction<Exchange, List<String>, ObjectNode> answer) {
         routes.add("GET", PREFIX + path, (exchange, names) -> {
             if (!names.isEmpty() && !names.getFirst().equals(NAMESPACE)) {
-                // Iceberg's client tries t.snapshots as a table of that namespace first, and expects this answer.
-                String type = names.size() > 1 ? "NoSuchTableException" : "NoSuchNamespaceException";
-                fail(exchange, 404, type, "The only namespace is " + NAMESPACE);
+                // Iceberg's client tries t.snapshots as a table of that namespace first, and expects a missing table.
+                notFound(exchange, names.size() > 1, ONLY_NAMESPACE);
                 return;
             }
             try {
                 Json.send(exchange, exchange.method().equals("HEAD") ? 204 : 200, answer.apply(exchange, names));
             } catch (RuntimeException e) {
-                Problem problem = TidewaterException.from(e).problem();
-                String type = problem.code() == ErrorCode.NOT_FOUND
-                        ? "NoSuchTableException"
-                        : problem.code().name();
-                fail(exchange, problem.code().httpStatus(), type, problem.message());
+                TidewaterException failure = TidewaterException.from(e);
+                if (failure.code() != ErrorCode.NOT_FOUND) {
+                    throw failure;
+                }
+                notFound(exchange, names.size() > 1, failure.problem().message());
             }
         });
     }
@@ -74,9 +74,11 @@ public final class IcebergEndpoints {
     private static ObjectNode namespaces(Exchange exchange) {
         ObjectNode body = Json.object();
         ArrayNode namespaces = body.putArray("namespaces");
-        if (exchange.queryParameters().getOrDefault("parent", List.of()).stream()
-                .allMatch(String::isEmpty)) {
+        String parent = String.join("", exchange.queryParameters().getOrDefault("parent", List.of()));
+        if (parent.isEmpty()) {
             namespaces.addArray().add(NAMESPACE);
+        } else if (!parent.equals(NAMESPACE)) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, ONLY_NAMESPACE);
         }
         return body;
     }
@@ -120,9 +122,8 @@ public final class IcebergEndpoints {
         return body;
     }
 
-    private static void fail(Exchange exchange, int status, String type, String message) {
-        ObjectNode body = Json.object();
-        body.putObject("error").put("message", message).put("type", type).put("code", status);
-        Json.send(exchange, status, body);
+    private static void notFound(Exchange exchange, boolean isTable, String message) {
+        String type = isTable ? "NoSuchTableException" : "NoSuchNamespaceException";
+        Json.send(exchange, 404, IcebergErrors.of(404, type, message));
     }
 }

@@ -89,6 +89,11 @@ public final class Exchange {
         return path;
     }
 
+    /** It works on a malformed address too. */
+    boolean isUnder(String pathPrefix) {
+        return uri.rawPath().startsWith(pathPrefix);
+    }
+
     public Map<String, List<String>> queryParameters() {
         return uri.parameters();
     }

@@ -44,6 +44,14 @@ public final class Json {
                 .put("duplicate", ack.duplicate());
     }
 
+    static void sendError(Exchange exchange, Problem problem) {
+        int status = problem.code().httpStatus();
+        send(
+                exchange,
+                status,
+                exchange.isUnder(IcebergErrors.PATH) ? IcebergErrors.of(status, problem.message()) : error(problem));
+    }
+
     static ObjectNode error(Problem problem) {
         ObjectNode body = object();
         ObjectNode error =
