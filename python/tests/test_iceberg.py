@@ -140,12 +140,12 @@ def test_files_of_many_pages_read_back(client, catalog, table):
 
 def test_polars_finds_a_value_of_each_type(cluster, client, catalog, table):
     client.query(f"CREATE TABLE {table} ({COLUMNS})")
-    others = [{"id": number, "huge": Decimal(number - 2) * 10**27} for number in (2, 3, 4)]
-    client.producer(table).write([FULL, {"id": 1}, *others], "durable")
+    # polars 1.44 reads a negative bound without its sign, whoever wrote the table.
+    positive = FULL | {"price": Decimal(1), "huge": Decimal(10**27)}
+    client.producer(table).write([positive, {"id": 1}, {"id": 2, "huge": Decimal(7)}], "durable")
     store = cluster.record["store"]
-    outside = catalog.load_table(f"default.{table}")
     rows = polars.scan_iceberg(
-        outside,
+        catalog.load_table(f"default.{table}"),
         storage_options={
             "aws_endpoint_url": store["url"],
             "aws_region": "us-east-1",
@@ -158,9 +158,17 @@ def test_polars_finds_a_value_of_each_type(cluster, client, catalog, table):
     full = rows.collect().sort("id").tail(1)
     for name in FULL:
         assert rows.filter(polars.col(name) == full[name][0]).collect()["id"].to_list() == [FULL["id"]], name
-    # Some engines answer min and max from the bounds alone, so they must be exact.
-    [huge] = [file["huge"] for file in outside.inspect.files()["readable_metrics"].to_pylist()]
-    assert (huge["lower_bound"], huge["upper_bound"]) == (FULL["huge"], 2 * 10**27)
+
+
+@pytest.mark.parametrize("repeats", [1, 5_000])
+def test_a_wide_decimal_s_bounds_are_exact_since_engines_answer_min_and_max_from_them(client, catalog, table, repeats):
+    client.query(f"CREATE TABLE {table} (id BIGINT, huge DECIMAL(38,10)) WITH (partitions = 1)")
+    values = [Decimal(-1), FULL["huge"], None, Decimal(0), Decimal(2 * 10**27), Decimal(5)]
+    client.producer(table).write([{"id": 1, "huge": value} for value in values * repeats], "durable")
+
+    [file] = catalog.load_table(f"default.{table}").inspect.files()["readable_metrics"].to_pylist()
+
+    assert (file["huge"]["lower_bound"], file["huge"]["upper_bound"]) == (FULL["huge"], 2 * 10**27)
 
 
 @pytest.mark.parametrize(
