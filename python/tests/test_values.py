@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import math
+import uuid
 
 import numpy
 import pandas
@@ -214,6 +215,36 @@ def test_numpys_number_among_dates_is_refused(client, table, number):
 
     with pytest.raises(TidewaterError, match="Column day has the number"):
         client.producer(table).write(pandas.DataFrame({"day": days}))
+
+
+@pytest.mark.parametrize("dtype", ["object", "category"])
+def test_a_frame_does_not_force_a_value_into_the_type_of_its_neighbours(client, table, dtype):
+    client.query(f"CREATE TABLE {table} (x DOUBLE, n BIGINT, day DATE, raw BLOB, ts TIMESTAMP)")
+    producer = client.producer(table)
+    day = datetime.date(2027, 1, 5)
+
+    def write(**columns):
+        producer.write(
+            pandas.DataFrame(
+                {name: pandas.Series(values, dtype=object).astype(dtype) for name, values in columns.items()}
+            )
+        )
+
+    for name, values in [
+        ("x", [2.5, True]),
+        ("n", [3, numpy.True_]),
+        ("n", [3, uuid.UUID(int=1)]),
+        ("day", [day, numpy.True_]),
+        ("raw", [b"7", "8"]),
+    ]:
+        with pytest.raises(TidewaterError, match=f"Column {name} has"):
+            write(**{name: values})
+    write(x=[3, numpy.float16(0.5)], ts=[day, numpy.datetime64("2027-01-06T10:00", "ns")])
+
+    assert client.query(f"SELECT x, ts::TEXT AS ts FROM {table} ORDER BY _position").to_dicts() == [
+        {"x": 3, "ts": "2027-01-05 00:00:00"},
+        {"x": 0.5, "ts": "2027-01-06 10:00:00"},
+    ]
 
 
 def test_a_frame_keeps_the_types_of_columns_with_one_name(client):

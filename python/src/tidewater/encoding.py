@@ -21,6 +21,8 @@ Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Tabl
 Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
 _BYTES = (bytes, bytearray, memoryview)
+_FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
+_MAX_MESSAGE = 300
 _WITHOUT_VIEWS = {"string_view": "large_string", "binary_view": "large_binary"}
 
 
@@ -92,27 +94,50 @@ def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
 
 
 def _from_frame(frame: "pandas.DataFrame") -> pyarrow.Table:
-    """Arrow takes a column that begins with a date for one of dates, and would drop the time of a later datetime."""
-    table = pyarrow.Table.from_pandas(frame, preserve_index=False)
-    for index, field in enumerate(table.schema):
-        kind = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
-        if pyarrow.types.is_temporal(kind):
-            _refuse_numbers(frame.iloc[:, index], field.name)
-        values = frame.iloc[:, index] if pyarrow.types.is_date(kind) else []
-        if any(map(_has_time, values)):
-            times = [_as_time(value) if isinstance(value, datetime.date) else None for value in values]
-            table = table.set_column(index, field.name, pyarrow.array(times, from_pandas=True))
-    return table
+    frame = frame.copy(deep=False)
+    for index, name in enumerate(frame.columns):
+        column = frame.iloc[:, index]
+        if getattr(column.dtype, "categories", column).dtype == object:
+            values = _made_alike(column, name)
+            if values is not None:
+                frame.isetitem(index, type(column)(values, index=column.index, dtype=object))
+    return pyarrow.Table.from_pandas(frame, preserve_index=False)
 
 
-def _refuse_numbers(times: "pandas.Series[Any]", name: str) -> None:
-    """Arrow takes a number among dates or times for a count since 1970."""
-    if getattr(times.dtype, "categories", times).dtype != object:
-        return
-    for value in times.dropna():
-        if isinstance(value, numbers.Number):
-            message = f"Column {name} has the number {value} among dates or times"
-            raise TidewaterError("INVALID_ROW", message, outcome="not_written")
+def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
+    """Arrow gives a column of objects one type and forces the others into it: True becomes 1.0, and 7 a day of 1970.
+
+    So only a mixture that one type holds may pass. Returns None if the values already have one class.
+    """
+    if len(set(map(type, column.dropna()))) <= 1:
+        return None
+    values = [None if missing else _without_numpy(value) for value, missing in zip(column, column.isna(), strict=True)]
+    examples = {_family(value): value for value in values if value is not None}
+    if len(examples) > 1 and set(examples) not in ({int, float}, {int, decimal.Decimal}):
+        if datetime.date in examples and (number := [v for v in examples.values() if isinstance(v, numbers.Number)]):
+            message = f"Column {name} has the number {number[0]} among dates or times"
+        else:
+            message = f"Column {name} has values of several types, such as {' and '.join(map(repr, examples.values()))}"
+        raise TidewaterError("INVALID_ROW", message[:_MAX_MESSAGE], outcome="not_written")
+    if datetime.date not in examples:
+        return values
+    days = [cast("datetime.date | None", value) for value in values]
+    # Midnights stay dates if the column begins with one.
+    if any(map(_has_time, days)) or isinstance(next(filter(None, days)), datetime.datetime):
+        return [day and _as_time(day) for day in days]
+    return values
+
+
+def _without_numpy(value: Any) -> object:
+    if _kind(value) == "M":  # The item() of nanoseconds is a number.
+        return value.item() if isinstance(value.item(), datetime.date) else value.astype("M8[us]").item()
+    return value.item() if _kind(value) in ("b", "i", "u", "f") and value.ndim == 0 else value
+
+
+def _family(value: object) -> type:
+    if isinstance(value, _BYTES):
+        return bytes
+    return next((family for family in _FAMILIES if isinstance(value, family)), type(value))
 
 
 def _as_time(day: datetime.date) -> datetime.datetime:
