@@ -11,6 +11,23 @@ The manual says to put a batch in a block. After a change, `53000` and `53200` b
 
 **Cost.** Short batches lose a count that was right for them, as do several statements in one string of pgJDBC's; the node cannot tell them from the end of a long batch.
 
-**What is not fixed.** pgJDBC reports all entries since its last Sync as failed, because PostgreSQL would undo them. No answer changes that, and undoing them would limit every request to one table, as a block is.
+**What that left.** pgJDBC reports all entries since its last Sync as failed, because PostgreSQL would undo them: of 400 entries with a bad 301st, 300 were written and
+the 300th was reported as failed. No answer changes that. We had declined to undo them, since it limits a request to one table, as a block is.
 
-**Tests.** `PostgresBlocksTest.aBatchIsToldNoCountSinceItsDriverSplitsAndJoinsIt`, `aFailedMessageSaysHowManyOfItsStatementsAreFinal`, `aFailedBatchInABlockLeavesNothingInAnyModeOfTheDriver` and `expectedFailureUnderAutocommitPgJdbcReportsWrittenEntriesAsFailed`; `ErrorsTest.aRequestThatHasWrittenIsNotAskedToRetry`.
+**The second fix.** The rows of the extended protocol's INSERTs and COPYs are held until the Sync, and written as one batch (`ImplicitTransaction`).
+
+| Choice | Why |
+|---|---|
+| Refuse a second table, a read of the written one, a definition after rows, and `SHOW tidewater.token` | Writing the held rows first would keep such programs running, but a later failure would again report written entries as failed |
+| Do not open a `Block` | Its first read chooses a cut of every table, and PostgreSQL's default gives each statement a fresh one |
+| Judge a read by the cut that it returns | A block looks for the table's name in the text, which also finds strings and aliases. That would refuse requests that worked |
+| Write at the highest level that was set for any row | `SET tidewater.level = durable; INSERT ...; RESET tidewater.level` is one request from pgJDBC |
+| Keep the first batch without a copy, and 32 KiB without a share of the port's memory | Nearly every request has one INSERT, which must not be refused because others hold COPYs |
+| A cancel ends the wait for the write, with `40003` | As it did for an INSERT. A COMMIT still cannot be cancelled |
+
+A definition that comes before the rows still takes effect at once, and an error says so. Simple queries write each statement by itself, as before.
+
+A wrong guess: that 40,000 entries with `reWriteBatchedInserts` would make the driver send a Sync of its own. Release 42.7.13 sent none, and rightly reported that nothing was written.
+
+**Tests.** `PostgresBlocksTest.underAutocommitPgJdbcsCountsSayWhichEntriesAreWritten`, `whatCannotBeOneBatchBeforeASyncIsRefusedWithNothingWritten`, `aFailedMessageSaysHowManyOfItsStatementsAreFinal` and
+`aFailedBatchInABlockLeavesNothingInAnyModeOfTheDriver`; `ErrorsTest.aRequestThatHasWrittenIsNotAskedToRetry`; in `test_postgres.py`, those of psycopg's `executemany` and pipelines and of asyncpg's batches.

@@ -237,13 +237,7 @@ def test_an_asyncpg_pool_takes_arrays(cluster, connection, table):
     assert asyncio.run(totals()) == [4, 2, 4]
 
 
-def await_a_row(connection, table):
-    deadline = time.monotonic() + 60
-    while not connection.execute(f"FROM {table} LIMIT 1").fetchall():
-        assert time.monotonic() < deadline
-
-
-def test_asyncpg_is_not_told_to_repeat_a_batch_that_has_written(cluster, connection, table):
+def test_asyncpg_repeats_a_batch_whose_table_was_altered_and_doubles_nothing(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table} (id BIGINT, volts REAL, note TEXT)")
     insert = f"INSERT INTO {table} VALUES ($1, $2, $3)"
 
@@ -255,21 +249,42 @@ def test_asyncpg_is_not_told_to_repeat_a_batch_that_has_written(cluster, connect
         def __iter__(self):
             for number in range(20):
                 if number == 10 and not self.is_widened:
-                    await_a_row(connection, table)
+                    await_an_insert(connection, table)
                     connection.execute(f"ALTER TABLE {table} ALTER COLUMN volts TYPE DOUBLE")
                     self.is_widened = True
-                yield number, 0.5, "x" * 33_000
+                yield number, 0.1, "x" * 33_000
 
     async def write() -> None:
         writer = await asyncpg.connect(url_of(cluster))
-        with pytest.raises(asyncpg.StatementCompletionUnknownError, match="Earlier statements"):
-            await writer.executemany(insert, WideningMidway())
-        await writer.executemany(insert, [(-1, 0.1, "")])
+        await writer.executemany(insert, WideningMidway())
+        with pytest.raises(asyncpg.InvalidTextRepresentationError, match="rolled back"):
+            await writer.executemany(f"INSERT INTO {table} (id) VALUES ($1::text)", [["20"], ["x"]])
         await writer.close()
 
     asyncio.run(write())
 
-    assert connection.execute(f"SELECT count(*) - count(DISTINCT id), min(volts) FROM {table}").fetchone() == (0, 0.1)
+    assert connection.execute(f"SELECT id, volts FROM {table} ORDER BY id").fetchall() == [(n, 0.1) for n in range(20)]
+
+
+def await_an_insert(connection, table):
+    deadline = time.monotonic() + 60
+    while not connection.execute("FROM system.queries WHERE starts_with(sql, %s)", [f"INSERT INTO {table}"]).fetchall():
+        assert time.monotonic() < deadline
+
+
+def test_executemany_and_a_pipeline_write_all_of_their_rows_or_none(connection, table):
+    connection.execute(f"CREATE TABLE {table} (n INTEGER NOT NULL)")
+    insert = f"INSERT INTO {table} VALUES (%s)"
+    with pytest.raises(psycopg.errors.NotNullViolation):
+        connection.cursor().executemany(insert, [[n] for n in [*range(2_000), None]])
+    with pytest.raises(psycopg.errors.NotNullViolation), connection.pipeline() as pipeline:
+        connection.execute(insert, [1])
+        pipeline.sync()
+        connection.execute(insert, [-1])
+        connection.execute(insert, [None])
+    connection.cursor().executemany(insert, [[2], [3]])
+
+    assert connection.execute(f"FROM {table} ORDER BY n").fetchall() == [(1,), (2,), (3,)]
 
 
 def test_a_cancel_between_statements_stops_their_request_and_no_other(cluster, connection, table):
@@ -278,10 +293,29 @@ def test_a_cancel_between_statements_stops_their_request_and_no_other(cluster, c
         with pytest.raises(psycopg.errors.QueryCanceled), writer.pipeline():
             writer.execute(f"INSERT INTO {table} VALUES (1)")
             writer.pgconn.flush()
-            await_a_row(connection, table)
+            await_an_insert(connection, table)
             writer.cancel()
             writer.execute(f"INSERT INTO {table} VALUES (2)")
         writer.cancel()
         writer.execute(f"INSERT INTO {table} VALUES (3)")
 
-    assert connection.execute(f"FROM {table} ORDER BY id").fetchall() == [(1,), (3,)]
+    assert connection.execute(f"FROM {table} ORDER BY id").fetchall() == [(3,)]
+
+
+def test_asyncpg_is_told_the_columns_of_the_cut_that_it_reads(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (a INTEGER, b TEXT); INSERT INTO {table} VALUES (1, 'x')")
+
+    async def read() -> list[dict]:
+        block, pinned = await asyncpg.connect(url_of(cluster)), await asyncpg.connect(url_of(cluster))
+        await block.execute(f"BEGIN; SELECT count(*) FROM {table}")
+        await pinned.execute(f"SET tidewater.at = '{await block.fetchval('SHOW tidewater.cut')}'")
+        connection.execute(f"ALTER TABLE {table} DROP COLUMN b; ALTER TABLE {table} ADD COLUMN c DATE")
+        query = f"SELECT * FROM {table} WHERE a = $1"
+        found = [await reader.fetchrow(query, 1) for reader in (block, pinned)]
+        found.append(await pinned.fetchrow(f"SELECT b FROM {table} WHERE b = $1", "x"))
+        await pinned.execute("RESET tidewater.at")
+        found.append(await pinned.fetchrow(query, 1))
+        await asyncio.gather(block.close(), pinned.close())
+        return [dict(row) for row in found]
+
+    assert asyncio.run(read()) == [{"a": 1, "b": "x"}, {"a": 1, "b": "x"}, {"b": "x"}, {"a": 1, "c": None}]

@@ -373,12 +373,13 @@ class SqlRefusalsTest {
 
     @Test
     void aStatementIsDescribedWithoutItsParameters() {
-        SqlService.Description select =
-                sql.describe("SELECT sum(wh) AS total, now() FROM readings WHERE ts > $1 AND feeder = $2", Access.ALL);
+        SqlService.Description select = sql.describe(
+                request("SELECT sum(wh) AS total, now() FROM readings WHERE ts > $1 AND feeder = $2", 30_000),
+                Access.ALL);
         assertThat(select.parameters()).map(ResultColumn::sqlType).containsExactly("TIMESTAMP", "INTEGER");
         assertThat(select.columns()).map(ResultColumn::sqlType).containsExactly("HUGEINT", "TIMESTAMPTZ");
         assertThat(select.columns()).map(ResultColumn::name).containsExactly("total", "now()");
-        assertThat(sql.describe("INSERT INTO readings (wh, ts) VALUES ($1, $2)", Access.ALL)
+        assertThat(sql.describe(request("INSERT INTO readings (wh, ts) VALUES ($1, $2)", 30_000), Access.ALL)
                         .parameters())
                 .map(ResultColumn::sqlType)
                 .containsExactly("BIGINT", "TIMESTAMP");

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
 
 /** What is read and written between BEGIN and COMMIT. */
 class PostgresBlocksTest extends PostgresFixture {
@@ -75,10 +76,12 @@ class PostgresBlocksTest extends PostgresFixture {
     void aBlockReadsEveryTableAtTheCutOfItsFirstRead() throws SQLException {
         run("CREATE TABLE early (n INTEGER); CREATE TABLE later (n INTEGER)");
         run("CREATE MATERIALIZED VIEW later_count AS SELECT n, count(*) AS c FROM later GROUP BY 1");
-        run("INSERT INTO early VALUES (1); INSERT INTO later VALUES (1)");
+        run("INSERT INTO early VALUES (1); COMMIT; INSERT INTO later VALUES (1)");
         connection.setAutoCommit(false);
         assertThat(run("SELECT count(*) FROM early")).containsExactly("1");
-        run(other, "INSERT INTO early VALUES (2); INSERT INTO later VALUES (1); CREATE TABLE newer (n INTEGER)");
+        run(
+                other,
+                "CREATE TABLE newer (n INTEGER); INSERT INTO early VALUES (2); COMMIT; INSERT INTO later VALUES (1)");
         assertThat(run("SELECT count(*) FROM early, later")).containsExactly("1");
         assertThat(run("SELECT c FROM later_count")).containsExactly("1");
         var savepoint = connection.setSavepoint();
@@ -285,19 +288,6 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"split, ''", "joined, reWriteBatchedInserts=true"})
-    void aBatchIsToldNoCountSinceItsDriverSplitsAndJoinsIt(String table, String options) throws SQLException {
-        run("CREATE TABLE batch_%s (n INTEGER NOT NULL)".formatted(table));
-        try (Connection batching = open(0, options)) {
-            assertThat(failedBatch(batching, "batch_" + table)
-                            .getNextException()
-                            .getMessage())
-                    .contains("Earlier statements of this request took effect")
-                    .doesNotContainPattern("(?s)Detail:.*\\d");
-        }
-    }
-
-    @ParameterizedTest
     @CsvSource({
         "split, ''",
         "joined, reWriteBatchedInserts=true",
@@ -309,7 +299,7 @@ class PostgresBlocksTest extends PostgresFixture {
         run("CREATE TABLE block_%s (n INTEGER NOT NULL)".formatted(table));
         try (Connection batching = open(0, options)) {
             batching.setAutoCommit(false);
-            assertThat(failedBatch(batching, "block_" + table)
+            assertThat(failedBatch(batching, "block_" + table, 400, 300)
                             .getNextException()
                             .getMessage())
                     .doesNotContain("took effect");
@@ -318,20 +308,77 @@ class PostgresBlocksTest extends PostgresFixture {
         assertThat(run("SELECT count(*) FROM block_" + table)).containsExactly("0");
     }
 
-    /** pgJDBC takes all since its last Sync for undone, as PostgreSQL would have it. */
-    @Test
-    void expectedFailureUnderAutocommitPgJdbcReportsWrittenEntriesAsFailed() throws SQLException {
-        run("CREATE TABLE batched (n INTEGER NOT NULL)");
+    /** The driver sends a Sync of its own after about 255 statements, and takes all since the last for undone. */
+    @ParameterizedTest
+    @CsvSource({
+        "small, 10, 7, ''",
+        "split, 1000, 700, ''",
+        "described, 1000, 700, prepareThreshold=-1",
+        "unnamed, 1000, 700, prepareThreshold=0",
+        "joined, 1000, 700, reWriteBatchedInserts=true"
+    })
+    void underAutocommitPgJdbcsCountsSayWhichEntriesAreWritten(String name, int size, int bad, String options)
+            throws SQLException {
+        run("CREATE TABLE batch_%s (n INTEGER NOT NULL)".formatted(name));
+        try (Connection batching = open(0, options)) {
+            int[] counts = failedBatch(batching, "batch_" + name, size, bad).getUpdateCounts();
 
-        assertThat(failedBatch(connection, "batched").getUpdateCounts()[299]).isEqualTo(Statement.EXECUTE_FAILED);
-        assertThat(run("SELECT count(*), max(n) FROM batched")).containsExactly("300|299");
+            List<String> reported = IntStream.range(0, counts.length)
+                    .filter(entry -> counts[entry] != Statement.EXECUTE_FAILED)
+                    .mapToObj(String::valueOf)
+                    .toList();
+            assertThat(run("SELECT n FROM batch_%s ORDER BY n".formatted(name))).isEqualTo(reported);
+            assertThat(reported.isEmpty()).isEqualTo(!name.matches("split|described|unnamed"));
+        }
     }
 
-    /** Inserts the numbers below 400, with a null for 300. */
-    private static BatchUpdateException failedBatch(Connection connection, String table) throws SQLException {
+    @Test
+    void whatCannotBeOneBatchBeforeASyncIsRefusedWithNothingWritten() throws SQLException {
+        run("CREATE TABLE piped (n INTEGER); CREATE TABLE beside (n INTEGER); CREATE VIEW through AS FROM piped");
+        Map.of(
+                        "INSERT INTO beside VALUES (1)", "0A000",
+                        "SELECT count(*) FROM through", "0A000",
+                        "INSERT INTO piped SELECT max(n) + 1 FROM piped", "0A000",
+                        "SHOW tidewater.token", "0A000",
+                        "DROP TABLE beside", "25001",
+                        "INSERT INTO piped VALUES ('x')", "22P02")
+                .forEach((sql, state) -> {
+                    PSQLException refusal = failure(() -> run("INSERT INTO piped VALUES (1); " + sql));
+                    assertThat(refusal.getSQLState()).as(sql).isEqualTo(state);
+                    assertThat(refusal.getMessage()).contains("rolled back").doesNotContain("took effect");
+                });
+        assertThat(run("FROM piped UNION ALL FROM beside")).isEmpty();
+        run("DROP VIEW through");
+    }
+
+    @Test
+    void rowsBeforeASyncObeyBeginCommitAndRollback() throws SQLException {
+        run("CREATE TABLE steered (n INTEGER); CREATE TABLE lookup (n INTEGER)");
+        run("INSERT INTO steered VALUES (-1); ROLLBACK; INSERT INTO steered VALUES (1); SELECT 'steered' FROM lookup");
+        run("INSERT INTO steered VALUES (-2); BEGIN; SAVEPOINT s; INSERT INTO steered VALUES (-3)");
+        assertThat(stateOf(() -> run("SHOW tidewater.token"))).isEqualTo("0A000");
+        run("ROLLBACK");
+        run("INSERT INTO steered VALUES (2); BEGIN; SAVEPOINT s; INSERT INTO steered VALUES (-4); ROLLBACK TO s; END");
+        run("INSERT INTO steered VALUES (3); COMMIT; SHOW tidewater.token");
+
+        assertThat(run("SELECT n FROM steered ORDER BY n")).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void rowsBeforeASyncHaveTheLevelThatWasSetForThem() throws SQLException {
+        run("CREATE TABLE leveled (n INTEGER)");
+        run("SET tidewater.level = durable; INSERT INTO leveled VALUES (1); RESET tidewater.level");
+
+        assertThat(run("SELECT count(*) FROM system.files WHERE table_name = 'leveled'"))
+                .containsExactly("1");
+    }
+
+    /** Inserts the numbers below {@code size}, with a null for the bad one. */
+    private static BatchUpdateException failedBatch(Connection connection, String table, int size, int bad)
+            throws SQLException {
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO %s VALUES (?)".formatted(table))) {
-            for (int row = 0; row < 400; row++) {
-                insert.setObject(1, row == 300 ? null : row, Types.INTEGER);
+            for (int row = 0; row < size; row++) {
+                insert.setObject(1, row == bad ? null : row, Types.INTEGER);
                 insert.addBatch();
             }
             return catchThrowableOfType(BatchUpdateException.class, insert::executeBatch);
@@ -339,11 +386,15 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
-    void writesThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
+    void writesOfASimpleQueryThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
         run("CREATE TABLE kept (n INTEGER)");
-        assertThat((Throwable) failure(() -> run("INSERT INTO kept VALUES (1); INSERT INTO kept VALUES ('x')")))
-                .hasMessageContaining("Earlier statements of this request took effect");
-        assertThat(stateOf(() -> run("INSERT INTO kept VALUES (2); ROLLBACK"))).isEqualTo("2D000");
+        try (Connection simple = open(0, "preferQueryMode=simple")) {
+            assertThat((Throwable)
+                            failure(() -> run(simple, "INSERT INTO kept VALUES (1); INSERT INTO kept VALUES ('x')")))
+                    .hasMessageContaining("of this request took effect");
+            assertThat(stateOf(() -> run(simple, "INSERT INTO kept VALUES (2); ROLLBACK")))
+                    .isEqualTo("2D000");
+        }
         assertThat(run("SELECT n FROM kept ORDER BY n")).containsExactly("1", "2");
     }
 }

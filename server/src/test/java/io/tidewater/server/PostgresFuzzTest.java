@@ -21,11 +21,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sends damaged conversations to a node. Replay or extend them with -Dtidewater.seed and -Dtidewater.conversations. */
+/** Sends raw conversations to a node, most of them damaged. Replay or extend those with -Dtidewater.seed and -Dtidewater.conversations. */
 class PostgresFuzzTest {
     private static final long SEED = Long.getLong("tidewater.seed", 1);
     private static final int CONVERSATIONS = Integer.getInteger("tidewater.conversations", 1_500);
     private static final byte[] STARTUP = body(3 << 16, "user", "tidewater", "options", "-c jit=off", "");
+    private static final byte[] SYNC = frame("S", body());
     private static final List<String> STATEMENTS = List.of(
             "SELECT $1",
             "SELECT E'a\\'b', $q$;$q$, \"a\" /* /* ; */ */ FROM (SELECT 1 AS a); -- ;",
@@ -94,6 +95,82 @@ class PostgresFuzzTest {
         assertThat(converse(sent.toByteArray()))
                 .anyMatch(answer -> answer.contains("C54000"))
                 .endsWith("CSELECT 1\0", "ZI");
+    }
+
+    /** The expected answers here are those of PostgreSQL 18. */
+    @Test
+    void unnamedStatementsAndPortalsEndWhenPostgresEndsThem() throws IOException {
+        byte[] rows = parse("SELECT unnest([1, 2])");
+        assertThat(heard(query("BEGIN"), rows, bind(), execute(1), SYNC, query("SELECT 9"), execute(0), SYNC))
+                .containsExactly("1", "9", "E34000");
+        assertThat(heard(rows, SYNC, query("SELECT 9"), bind(), execute(0), SYNC))
+                .containsExactly("9", "E26000");
+        assertThat(heard(rows, SYNC, parse("SELECT 'x"), SYNC, bind(), execute(0), SYNC))
+                .containsExactly("E42601", "E26000");
+    }
+
+    @Test
+    void onlyASimpleFetchTakesItsCursorsFormat() throws IOException {
+        byte[] declare = query("BEGIN; DECLARE c BINARY CURSOR FOR SELECT unnest([1, 2])");
+        assertThat(heard(declare, parse("FETCH 1 c"), bind(), execute(0), SYNC, query("FETCH 1 c")))
+                .containsExactly("1", "\0\0\0\2");
+    }
+
+    @Test
+    void settingsOutsideABlockBelongToTheirRequestsTransaction() throws IOException {
+        byte[] show = query("SHOW tidewater.level");
+        byte[] local = parse("SELECT set_config('tidewater.level', 'durable', true)");
+        assertThat(heard(local, bind(), execute(0), parse("SHOW tidewater.level"), bind(), execute(0), SYNC, show))
+                .containsExactly("durable", "durable", "replicated");
+        assertThat(heard(query("SET tidewater.level = accepted; SELECT nothing"), show))
+                .containsExactly("E42703", "replicated");
+        assertThat(heard(query("SET tidewater.level = accepted; COMMIT; SELECT nothing"), show))
+                .containsExactly("E42703", "accepted");
+    }
+
+    @Test
+    void parametersAreReadAsInPostgres() throws IOException {
+        assertThat(heard(parse("SELECT $1 UNION ALL SELECT 5 ORDER BY 1", 705), bind("10"), execute(0), SYNC))
+                .containsExactly("5", "10");
+        assertThat(heard(parse("SELECT unnest($1::text[])"), bind(" {a\\,b, c\\  ,\\NULL} "), execute(0), SYNC))
+                .containsExactly("a,b", "c ", "NULL");
+        assertThat(heard(parse("SELECT $1", 700), bind("1.00000005960464477539062500001"), execute(0), SYNC))
+                .containsExactly("1.0000001");
+        for (var tooLarge : Map.of(21, "70000", 700, "1e50", 701, "1e-400").entrySet()) {
+            assertThat(heard(parse("SELECT $1", tooLarge.getKey()), bind(tooLarge.getValue()), execute(0), SYNC))
+                    .singleElement()
+                    .asString()
+                    .startsWith("E22");
+        }
+    }
+
+    /** The first value of each row, and the state of each error. */
+    private static List<String> heard(byte[]... messages) throws IOException {
+        return converse(body(frame("", STARTUP), body((Object[]) messages))).stream()
+                .filter(answer -> answer.startsWith("D") || answer.startsWith("E"))
+                .map(answer ->
+                        answer.startsWith("D") ? answer.substring(7) : answer.replaceAll("(?s).*\0C(.{5})\0.*", "E$1"))
+                .toList();
+    }
+
+    private static byte[] query(String sql) {
+        return frame("Q", body(sql));
+    }
+
+    private static byte[] parse(String sql, Integer... oids) {
+        return frame("P", body("", sql, (short) oids.length, body((Object[]) oids)));
+    }
+
+    private static byte[] bind() {
+        return frame("B", body("", "", 0, (short) 0));
+    }
+
+    private static byte[] bind(String ascii) {
+        return frame("B", body("", "", (short) 0, (short) 1, ascii.length(), ascii.getBytes(UTF_8), (short) 0));
+    }
+
+    private static byte[] execute(int maxRows) {
+        return frame("E", body("", maxRows));
     }
 
     /** A simple or an extended query with data for a COPY, in whole frames of which some have a damaged body. */

@@ -78,7 +78,7 @@ final class Conversation {
             case 'E' -> execute(message);
             case 'C' -> close(message);
             case 'H' -> out.flush();
-            case 'S' -> ready();
+            case 'S' -> sync();
             case 'F' -> throw SqlState.NOT_SUPPORTED.error("The function call message is not supported");
             case 'd', 'c', 'f' -> {
                 // What is left of a COPY that has failed.
@@ -103,12 +103,18 @@ final class Conversation {
             return;
         }
         out.error(error);
-        if (in.lastRequestType() == 'Q' || in.lastRequestType() == 'F') {
+        if ("QFS".indexOf(in.lastRequestType()) >= 0) {
             ready();
         } else {
             skipping = true;
             out.flush();
         }
+    }
+
+    private void sync() {
+        skipping = false;
+        session.sync();
+        ready();
     }
 
     private void ready() {
@@ -120,25 +126,39 @@ final class Conversation {
         out.flush();
     }
 
+    /** As in PostgreSQL, it leaves no unnamed statement or portal behind, whether it fails or not. */
     private void query(Message message) throws IOException {
-        String text = message.string();
-        message.end();
-        List<Statement> statements = StatementParser.parse(text);
+        session.statements().remove("");
+        try {
+            String text = message.string();
+            message.end();
+            runSimple(StatementParser.parse(text));
+        } finally {
+            session.portals().remove("");
+        }
+        sync();
+    }
+
+    private void runSimple(List<Statement> statements) throws IOException {
+        session.holdUntilSync(false);
         int done = 0;
         for (Statement statement : statements) {
-            Portal portal = new Portal(new Prepared(statement, List.of()), List.of(), List.of());
+            Portal portal = Portal.ofSimple(statement);
             session.portals().put("", portal, memory.another(), 0);
             runner.describe(portal).ifPresent(rows -> out.send('T', rows::describe));
             runner.execute(portal, 0);
             session.noteProgress(++done, statements.size());
         }
-        ready();
     }
 
     private void parse(Message message) {
         String name = message.string();
+        if (name.isEmpty()) {
+            // Else a Bind after a failed Parse would run the statement before it.
+            session.statements().remove(name);
+        }
         List<Statement> statements = StatementParser.parse(message.string());
-        List<Integer> oids = message.list(message::integer);
+        List<Integer> oids = message.list(() -> Parameters.declaredOid(message.integer()));
         message.end();
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.error("A prepared statement cannot hold several statements");
@@ -150,6 +170,9 @@ final class Conversation {
 
     private void bind(Message message) {
         String name = message.string();
+        if (name.isEmpty()) {
+            session.portals().remove(name);
+        }
         Prepared prepared = session.statements().get(message.string());
         List<Boolean> formats = formats(message);
         List<Optional<ByteBuffer>> values = message.list(() -> Optional.ofNullable(message.value()));
@@ -203,6 +226,7 @@ final class Conversation {
         Portal portal = session.portals().get(message.string());
         int maxRows = message.integer();
         message.end();
+        session.holdUntilSync(true);
         runner.execute(portal, maxRows);
     }
 

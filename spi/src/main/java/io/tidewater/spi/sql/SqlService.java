@@ -42,8 +42,8 @@ public interface SqlService {
     /** Computes an INSERT's rows, and leaves it to the caller to write them. */
     Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);
 
-    /** Finds a statement's types without running it. */
-    Description describe(String sql, Access access);
+    /** Finds a statement's types without running it. The tables that it reads have the columns of its {@code at} cut, if it has one. */
+    Description describe(QueryRequest request, Access access);
 
     /**
      * The types that the statement's {@linkplain Untyped#MARK marked} strings meet, in the order in which PostgreSQL comes to them.

@@ -52,7 +52,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final int MAX_PAUSED = 10_000;
     private static final long RESUME_RETRY_MILLIS = 20;
 
-    private static final long DESCRIBE_MILLIS = 30_000;
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
@@ -187,6 +186,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 throw SqlErrors.invalid("Expected an INSERT");
             }
             Inserts.Rows rows = inserts.evaluate(insert, query);
+            query.addRows(rows.batch().rowCount());
             query.end(null);
             return new Insertion(rows.table(), rows.batch(), rows.cut());
         });
@@ -222,14 +222,15 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public Description describe(String sql, Access access) {
-        Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
+    public Description describe(QueryRequest request, Access access) {
+        String sql = request.sql();
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         try {
             return switch (parse(sql)) {
-                case Command.Select(int start) -> describe(sql, start, access, deadline);
+                case Command.Select(int start) -> describe(request, start, access, deadline);
                 case Command.Explain explain ->
                     new Description(
-                            describe(sql, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
+                            describe(request, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
                 case Command.Insert insert ->
                     new Description(inserts.describeParameters(insert, sql, access, deadline), List.of());
                 case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
@@ -313,8 +314,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
         return selects;
     }
 
-    private Description describe(String sql, int start, Access access, Deadline deadline) {
-        Engine.Description found = selects.describe(selects.parse(sql, start, deadline), access, deadline);
+    private Description describe(QueryRequest request, int start, Access access, Deadline deadline) {
+        Engine.Description found =
+                selects.describe(selects.parse(request.sql(), start, deadline), request, access, deadline);
         return new Description(found.parameters(), found.columns());
     }
 
@@ -351,7 +353,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             case Command.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
             case Command.DescribeSelect(int start) ->
                 description(
-                        CatalogTables.describe(describe(query.sql(), start, query.access(), query.deadline())
+                        CatalogTables.describe(describe(query.request(), start, query.access(), query.deadline())
                                 .columns()),
                         query);
         };

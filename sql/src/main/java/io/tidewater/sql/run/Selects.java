@@ -288,10 +288,19 @@ final class Selects {
 
     /** Under the tables' current schemas. */
     Engine.Description describe(ParsedSelect written, Access access, Deadline deadline) {
+        return describe(written, table -> table.schema().version(), access, deadline);
+    }
+
+    /** Under the schemas of the request's cut. */
+    Engine.Description describe(ParsedSelect written, QueryRequest request, Access access, Deadline deadline) {
+        return describe(written, table -> schemaVersionAt(table, request, deadline), access, deadline);
+    }
+
+    private Engine.Description describe(
+            ParsedSelect written, ToIntFunction<TableDefinition> schemaVersion, Access access, Deadline deadline) {
         ParsedSelect statement = expandViews(written, access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
-        return planner.describe(
-                statement, sources(statement, entries, table -> table.schema().version(), deadline), deadline);
+        return planner.describe(statement, sources(statement, entries, schemaVersion, deadline), deadline);
     }
 
     Optional<List<MetType>> findTypes(

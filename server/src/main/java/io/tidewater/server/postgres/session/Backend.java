@@ -74,7 +74,9 @@ final class Backend {
 
     SqlService.Description describe(Statement.Sql sql, List<Integer> declaredOids, boolean isRead) {
         Access access = session.access();
-        Translations.Known known = isRead ? translations.of(sql.text(), declaredOids) : new Translations.Known();
+        List<Token> at = cutToDescribe(sql.text());
+        Translations.Known known =
+                isRead && at.isEmpty() ? translations.of(sql.text(), declaredOids) : new Translations.Known();
         long version = version();
         if (known.description != null && known.version == version) {
             return known.description;
@@ -83,14 +85,25 @@ final class Backend {
         String text = isRead ? dialect.query(flat) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(sql, () -> {
             UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
-            Typing typing = new Typing(List.of(), deadline(), new CompletableFuture<>());
-            String typed = untyped.convert(typing).sql();
+            Typing typing = new Typing(at, deadline(), new CompletableFuture<>());
+            QueryRequest typed = request(untyped.convert(typing).sql(), List.of(), at, deadline());
             return untyped.withParameterTypes(
                     services.workers().await(() -> services.sql().describe(typed, access)), typing);
         }));
         known.description = dialect.wasTimeless() ? found : null;
         known.version = version;
         return found;
+    }
+
+    /** The cut whose columns the statement would see now. It is empty for today's, as in a block that has yet to choose one. */
+    private List<Token> cutToDescribe(String sql) {
+        Block block = session.block();
+        List<Token> at = session.variables().at();
+        if (block == null || !block.hasCut() || !at.isEmpty()) {
+            return at;
+        }
+        List<TableDefinition> named = tablesWith(namesIn(sql));
+        return block.hasTodaysColumns(named) ? List.of() : List.of(block.cutOf(named));
     }
 
     /** Finds the types of one statement's values, at its cut and within its time. */
@@ -128,7 +141,8 @@ final class Backend {
         @Override
         public void requireValid(String sql) {
             Access access = session.access();
-            await(() -> services.sql().describe(sql, access));
+            QueryRequest request = request(sql, List.of(), at, deadline);
+            await(() -> services.sql().describe(request, access));
         }
 
         /** All of the cut that its tables' columns depend on. */
@@ -173,26 +187,31 @@ final class Backend {
         Deadline deadline = deadline();
         Unrolled written = Unrolled.of(change.sql().text(), declaredOids, parameters);
         Unrolled flat = written.withSql(dialect.change(written));
-        String text = flat.sql();
-        if (writes && session.block() != null) {
-            return insertInBlock(change, flat, parameters, deadline, cancel);
+        boolean inserts = change.keyword().equals("insert");
+        if (inserts && (session.block() != null || session.implicit().isOpen())) {
+            return insertInTransaction(change, flat, parameters, deadline, cancel);
+        }
+        if (writes && (session.block() != null || session.holdsRows())) {
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "%s cannot run inside a transaction, since it cannot be rolled back; turn autocommit on, and send it apart from INSERTs"
+                            .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
         List<Token> at = session.variables().at();
-        if (change.keyword().equals("insert") && at.isEmpty()) {
-            awaitOwnWrites(text, deadline);
+        if (inserts && at.isEmpty()) {
+            awaitOwnWrites(flat.sql(), deadline);
         }
         // A view that is being created has no cut.
-        Typing typing = new Typing(change.keyword().equals("insert") ? at : List.of(), deadline, cancel);
+        Typing typing = new Typing(inserts ? at : List.of(), deadline, cancel);
         Unrolled typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
         try (QueryResult result =
                 execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
             WriteAck ack = result.head().write();
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
-            } else if (writes && !result.command().equals("INSERT")) {
+            } else if (writes && !inserts) {
                 session.noteChange();
             }
-            return result.command().equals("INSERT") ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
+            return inserts ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
@@ -210,20 +229,33 @@ final class Backend {
         return table;
     }
 
-    /** A block only holds the rows. A write cannot be cancelled, since only the answer says whether the rows are there. */
+    /** A transaction only holds the rows. */
     void write(TableDefinition table, ColumnBatch batch) {
         session.access().require(Access.Right.WRITE, table);
-        if (session.hold(table, batch)) {
-            return;
+        if (!session.hold(table, batch)) {
+            commit(table, batch, session.variables().level(), new CompletableFuture<>());
+        }
+    }
+
+    /** Once the rows are sent, {@code cancel} only ends the wait, and leaves their outcome unknown. */
+    void commit(TableDefinition table, ColumnBatch batch, Level level, CompletableFuture<Void> cancel) {
+        session.access().require(Access.Right.WRITE, table);
+        if (cancel.isDone()) {
+            throw Session.cancelled();
         }
         Deadline deadline = deadline();
         try {
-            WriteAck ack = withGrace(deadline)
-                    .await(services.writes()
-                            .write(table, batch, session.variables().level(), deadline));
+            CompletableFuture<WriteAck> written = services.writes().write(table, batch, level, deadline);
+            withGrace(deadline).await(CompletableFuture.anyOf(written, cancel));
+            if (!written.isDone()) {
+                throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The wait for the write was cancelled");
+            }
+            WriteAck ack = withGrace(deadline).await(written);
             noteWrite(ack.token(), ack.level());
         } catch (TidewaterException e) {
-            Outcome assumed = e.code() == ErrorCode.NOT_FOUND ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN;
+            Outcome assumed = e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.INVALID_ROW
+                    ? Outcome.NOT_WRITTEN
+                    : Outcome.UNKNOWN;
             throw noteFailure(
                     e.problem().outcome() == null
                             ? e.problem().withOutcome(assumed).toException()
@@ -244,26 +276,21 @@ final class Backend {
         return flat.withSql(text);
     }
 
-    private String insertInBlock(
+    private String insertInTransaction(
             Statement.Change change,
             Unrolled statement,
             List<@Nullable Object> parameters,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
-        if (!change.keyword().equals("insert")) {
-            throw SqlState.ACTIVE_TRANSACTION.error(
-                    "%s cannot run inside a transaction block, since it cannot be rolled back; turn autocommit on"
-                            .formatted(change.keyword().toUpperCase(Locale.ROOT)));
-        }
         SqlService.Insertion insertion = atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
             Unrolled typed = new Typing(at, deadline, cancel).convert(statement, parameters);
             QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
             return services.workers().await(() -> services.sql().evaluate(request, access, cancel));
         });
+        noteCut(insertion.cut());
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }
-        noteCut(insertion.cut());
         return "INSERT 0 " + insertion.rows().rowCount();
     }
 
@@ -309,11 +336,19 @@ final class Backend {
 
     private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
         QueryResult result = services.execute(request, access, cancel);
-        noteCut(result.head().cut());
+        try {
+            noteCut(result.head().cut());
+        } catch (RuntimeException e) {
+            result.close();
+            throw e;
+        }
         return result;
     }
 
     private void noteCut(Token cut) {
+        if (session.variables().at().isEmpty()) {
+            session.implicit().requireUnread(cut);
+        }
         lastCut = cut.cuts().isEmpty() ? lastCut : cut;
     }
 

@@ -48,9 +48,12 @@ final class Block {
     private boolean hasQueried;
     private @Nullable HeldRows held;
 
-    Block(Variables before) {
-        this.before = before;
-        this.lasting = before;
+    /** What the same request has set and inserted before BEGIN becomes the block's. */
+    Block(ImplicitTransaction.Settings settings, @Nullable HeldRows held) {
+        this.held = held;
+        this.hasQueried = held != null;
+        this.before = settings.before();
+        this.lasting = settings.lasting();
     }
 
     boolean hasCut() {
@@ -92,6 +95,13 @@ final class Block {
                 .toList());
     }
 
+    boolean hasTodaysColumns(List<TableDefinition> tables) {
+        return tables.stream().allMatch(table -> {
+            Cut cut = cuts.get(table.id());
+            return cut == null || cut.schemaVersion() == table.schema().version();
+        });
+    }
+
     static RuntimeException outsideCut(TidewaterException cause) {
         return SqlState.SERIALIZATION_FAILURE
                 .error(
@@ -128,17 +138,15 @@ final class Block {
     void requireReadable(List<TableDefinition> tables, Variables modes) {
         hasQueried = true;
         if (held != null) {
-            requireApart(held.table(), tables, modes);
+            requireApart(held, tables, modes);
         }
         hasRead |= !tables.isEmpty();
     }
 
-    private static void requireApart(TableDefinition written, List<TableDefinition> tables, Variables modes) {
+    private static void requireApart(HeldRows written, List<TableDefinition> tables, Variables modes) {
         requireSerial(modes, !tables.isEmpty());
-        if (tables.stream().anyMatch(table -> table.id() == written.id())) {
-            throw SqlState.NOT_SUPPORTED.error(
-                    "A block cannot read %s after writing to it, since its rows are written at COMMIT; commit first, or turn autocommit on"
-                            .formatted(written.name()));
+        if (tables.stream().anyMatch(table -> table.id() == written.table().id())) {
+            throw written.cannotBeRead();
         }
     }
 

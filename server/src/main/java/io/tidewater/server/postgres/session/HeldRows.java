@@ -5,13 +5,25 @@ import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.table.TableDefinition;
+import org.jspecify.annotations.Nullable;
 
-/** The rows that a block has written. They become one batch at COMMIT, which is why they must all be of one table. */
+/** The rows that a transaction has written. They become one batch when it commits, which is why they must all be of one table. */
 final class HeldRows implements AutoCloseable {
+    /** Ends each refusal of what cannot be one batch. */
+    static final String ADVICE =
+            "commit first, or under autocommit send this statement apart from the batch or pipeline";
+
+    /** Rows up to this size need no share, so that a full budget stops no ordinary INSERT. */
+    private static final long FREE_BYTES = 32 << 10;
+
     private final TableDefinition table;
     private final Allowance memory;
+
+    /** Most transactions have one batch, so the first is copied into {@link #rows} only when a second comes. */
+    private @Nullable ColumnBatch only;
 
     /** A column stays empty until a batch has it, so that omitted ones take no room. Each batch has at least one. */
     private BatchBuilder rows;
@@ -30,26 +42,42 @@ final class HeldRows implements AutoCloseable {
     }
 
     int count() {
-        return rows.rowCount();
+        return only == null ? rows.rowCount() : only.rowCount();
     }
 
     /** After a failure the block must go back to a savepoint, which drops any rows that were added. */
     void add(TableDefinition target, ColumnBatch batch) {
         if (target.id() != table.id()) {
             throw SqlState.NOT_SUPPORTED.error(
-                    "A block can write to one table, and this one has written to %s; commit first, or turn autocommit on"
-                            .formatted(table.name()));
+                    "A transaction can write to one table, and this one has written to %s; %s"
+                            .formatted(table.name(), ADVICE));
         }
         if (target.schema().version() != table.schema().version()) {
             throw SqlState.SERIALIZATION_FAILURE.error(
-                    "%s was altered after this block's first write; start a new block".formatted(table.name()));
+                    "%s was altered after this transaction's first write; start again".formatted(table.name()));
         }
         BatchCheck.verify(batch, table.schemas());
+        if (count() == 0) {
+            requireRoom(batch.sizeBytes());
+            memory.resize(Math.max(0, batch.sizeBytes() - FREE_BYTES));
+            only = batch;
+            return;
+        }
+        if (only != null) {
+            append(only);
+            only = null;
+        }
         append(batch);
     }
 
+    PostgresException cannotBeRead() {
+        return SqlState.NOT_SUPPORTED.error(
+                "A transaction cannot read %s after writing to it, since its rows are written when it commits; %s"
+                        .formatted(table.name(), ADVICE));
+    }
+
     private void append(ColumnBatch batch) {
-        int count = count();
+        int count = rows.rowCount();
         long paddedBytes = rows.sizeBytes();
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
@@ -58,7 +86,7 @@ final class HeldRows implements AutoCloseable {
         }
         requireRoom(paddedBytes);
         long bytes = Math.max(peakBytes, Math.min(paddedBytes + batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
-        memory.resizeForColumns(bytes);
+        memory.resizeForColumns(Math.max(0, bytes - FREE_BYTES));
         peakBytes = bytes;
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
@@ -85,12 +113,17 @@ final class HeldRows implements AutoCloseable {
 
     private static void requireRoom(long sizeBytes) {
         if (sizeBytes > ColumnBatch.MAX_WRITE_BYTES) {
-            throw SqlState.LIMIT_EXCEEDED.error("A block's rows are one write of at most %d MiB; commit more often"
-                    .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20));
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "A transaction's rows are one write of at most %d MiB; commit more often, or send smaller batches"
+                            .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20));
         }
     }
 
+    /** The count is one that it has had. */
     void keepFirst(int count) {
+        if (only != null) {
+            return;
+        }
         rows.truncate(count);
         if (2 * rows.sizeBytes() < peakBytes) {
             ColumnBatch kept = build();
@@ -101,7 +134,7 @@ final class HeldRows implements AutoCloseable {
     }
 
     ColumnBatch build() {
-        return rows.buildForWrite();
+        return only == null ? rows.buildForWrite() : only;
     }
 
     @Override

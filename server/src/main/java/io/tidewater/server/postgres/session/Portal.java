@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.RowEncoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,12 @@ public final class Portal {
     final List<@Nullable Object> parameters;
     /** Which columns are binary, as {@link RowEncoder#spread} reads it. */
     final List<Boolean> formats;
+
+    /** A simple query has no formats of its own, so there a BINARY cursor's count. */
+    boolean isSimple;
+
+    /** Whether it was declared BINARY. */
+    boolean isBinaryCursor;
 
     /** Whether it was declared WITH HOLD. */
     boolean held;
@@ -26,6 +33,13 @@ public final class Portal {
         this.prepared = prepared;
         this.parameters = parameters;
         this.formats = formats;
+    }
+
+    /** For a statement of a simple query. */
+    public static Portal ofSimple(Statement statement) {
+        Portal portal = new Portal(new Prepared(statement, List.of()), List.of(), List.of());
+        portal.isSimple = true;
+        return portal;
     }
 
     void close() {

@@ -84,6 +84,9 @@ public final class Runner {
     /** Starts a query, which costs no more than planning it once, and never a statement that changes anything. */
     public Optional<RowEncoder> describe(Portal portal) {
         session.admit(portal.prepared.statement);
+        if (portal.prepared.statement instanceof Statement.SetConfig) {
+            return Optional.of(portal.prepared.encoder(Rows.textColumns("set_config"), portal.formats));
+        }
         return rowsOf(portal).map(rows -> {
             portal.prepared.promised = rows.columns();
             return encoderOf(portal, rows);
@@ -119,6 +122,8 @@ public final class Runner {
             case Statement.Assign assign -> textParameters(assign.values().stream(), List.of());
             case Statement.SetConfig set ->
                 textParameters(Stream.of(set.name(), set.value()), Rows.textColumns("set_config"));
+            case Statement.Show(String name)
+            when name.equals(Variables.TOKEN) -> new SqlService.Description(List.of(), Rows.textColumns(name));
             case Statement.Show show ->
                 new SqlService.Description(List.of(), show(show).columns());
             case Statement.Fetch fetch
@@ -158,9 +163,8 @@ public final class Runner {
     }
 
     private RowEncoder encoderOf(Portal portal, Rows rows) {
-        // A simple query has no formats of its own, so there a BINARY cursor's count.
-        List<Boolean> formats = portal.formats.isEmpty() && portal.prepared.statement instanceof Statement.Fetch fetch
-                ? session.portals().get(fetch.name()).formats
+        List<Boolean> formats = portal.isSimple && portal.prepared.statement instanceof Statement.Fetch fetch
+                ? List.of(session.portals().get(fetch.name()).isBinaryCursor)
                 : portal.formats;
         return portal.prepared.encoder(rows.columns(), formats);
     }
@@ -215,7 +219,7 @@ public final class Runner {
             case Statement.Close(String name) -> forget(session.portals(), name, "CLOSE CURSOR");
             case Statement.Deallocate(String name) -> forget(session.statements(), name, "DEALLOCATE");
             case Statement.DiscardAll _ -> {
-                if (session.block() != null) {
+                if (session.block() != null || session.holdsRows()) {
                     throw SqlState.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
                 }
                 session.close();
@@ -268,7 +272,8 @@ public final class Runner {
             session.requireBlock("DECLARE CURSOR");
         }
         Prepared query = new Prepared(new Statement.Read(declare.query()), declaring.prepared.declaredOids);
-        Portal cursor = new Portal(query, declaring.parameters, List.of(declare.binary()));
+        Portal cursor = new Portal(query, declaring.parameters, List.of());
+        cursor.isBinaryCursor = declare.binary();
         cursor.held = declare.hold();
         cursor.committed = session.block() == null;
         int sizeBytes = declare.query().source().getBytes(UTF_8).length;

@@ -40,6 +40,7 @@ public final class Session implements AutoCloseable {
     private final Backend backend;
     private final Allowance memory;
     private final Allowance stateMemory;
+    private final ImplicitTransaction implicit;
     private long stateBytes;
 
     private volatile Variables variables;
@@ -74,6 +75,7 @@ public final class Session implements AutoCloseable {
         this.turn = turn;
         this.memory = memory;
         this.stateMemory = memory.another();
+        this.implicit = new ImplicitTransaction(memory);
         this.access = access;
         try {
             variables = Variables.atStartup(settings, timeoutMillis);
@@ -103,10 +105,25 @@ public final class Session implements AutoCloseable {
 
     /** A simple query has run this many of its statements. */
     public void noteProgress(int done, int all) {
-        if (block == null) {
+        if (block == null && !implicit.holdsRows()) {
             finalStatements = done;
             statementsInMessage = all;
         }
+    }
+
+    /** Says whether the statements that follow come by the extended protocol, and so keep their rows until {@link #sync}. */
+    public void holdUntilSync(boolean hold) {
+        implicit.setOpen(hold);
+    }
+
+    /** Writes the rows that are held outside a block. They are no longer held, even if that fails. */
+    public void sync() {
+        try (HeldRows rows = implicit.takeRows()) {
+            if (rows != null) {
+                backend.commit(rows.table(), rows.build(), implicit.level(), startWork());
+            }
+        }
+        variables = implicit.takeSettings(variables).lasting();
     }
 
     /** Ends a simple query or a run of extended ones, and returns the status for ReadyForQuery. */
@@ -145,11 +162,15 @@ public final class Session implements AutoCloseable {
         PostgresException error = failure instanceof PostgresException known
                 ? known
                 : Errors.of(TidewaterException.from(failure).problem());
+        if (rollBackImplicit()) {
+            error = error.withDetail("The rows that were inserted since the last Sync are rolled back.");
+        }
         return changedInRequest ? error.notToBeRepeated().withDetail(earlierChanges()) : error;
     }
 
     @Override
     public void close() {
+        rollBackImplicit();
         if (block != null) {
             block.keepFirstRows(0);
         }
@@ -202,20 +223,26 @@ public final class Session implements AutoCloseable {
     /** The variables, and what the connection has done. */
     SortedMap<String, String> settings() {
         SortedMap<String, String> all = inForce().all();
-        all.put(Variables.TOKEN, setting(Variables.TOKEN));
+        all.put(Variables.TOKEN, holdsRows() ? "" : setting(Variables.TOKEN));
         all.put(Variables.CUT, setting(Variables.CUT));
         return all;
     }
 
     String setting(String name) {
         return switch (name) {
-            case Variables.TOKEN -> textOf(backend.lastWrite());
+            case Variables.TOKEN -> {
+                if (holdsRows()) {
+                    throw SqlState.NOT_SUPPORTED.error(
+                            "This transaction's rows have no token until they are written; " + HeldRows.ADVICE);
+                }
+                yield textOf(backend.lastWrite());
+            }
             case Variables.CUT -> textOf(backend.lastCut());
             default -> (name.startsWith("transaction_") ? inForce() : variables).get(name);
         };
     }
 
-    /** Null resets. A local value lasts until the block ends, and so has no effect outside one. */
+    /** Null resets. A local value lasts until the block ends, or else the request. */
     void assign(String name, @Nullable String value, boolean local) {
         UnaryOperator<Variables> change = old -> name.equals(Statement.ALL) ? old.reset() : old.with(name, value);
         Variables changed = change.apply(variables);
@@ -228,8 +255,12 @@ public final class Session implements AutoCloseable {
         countState(weightWith(changed));
         if (block != null && !local) {
             block.lasting = change.apply(block.lasting);
+        } else if (block == null) {
+            implicit.noteSetting(
+                    variables,
+                    local ? UnaryOperator.identity() : old -> old.equals(variables) ? changed : change.apply(old));
         }
-        variables = block == null && local ? variables : changed;
+        variables = changed;
     }
 
     void noteChange() {
@@ -243,12 +274,22 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Returns false outside a block, where the caller writes the rows at once. */
+    ImplicitTransaction implicit() {
+        return implicit;
+    }
+
+    boolean holdsRows() {
+        return block == null ? implicit.holdsRows() : block.held().isPresent();
+    }
+
+    /** Returns false outside a transaction, where the caller writes the rows at once. */
     boolean hold(TableDefinition table, ColumnBatch batch) {
         if (block != null) {
             block.hold(table, batch, variables, memory);
+        } else if (implicit.isOpen()) {
+            implicit.hold(table, batch, variables.level());
         }
-        return block != null;
+        return holdsRows();
     }
 
     /** Checks that the key and the node's lease still hold, that nobody has cancelled, and that a failed block is only being ended. */
@@ -272,7 +313,7 @@ public final class Session implements AutoCloseable {
 
     void begin() {
         if (block == null) {
-            block = new Block(variables);
+            block = new Block(implicit.takeSettings(variables), implicit.takeRows());
             variables = variables.withDefaultModes();
         }
     }
@@ -282,6 +323,12 @@ public final class Session implements AutoCloseable {
         boolean committed = commit && (block == null || !block.failed);
         if (block != null) {
             leave(block, committed);
+        } else if (commit) {
+            sync();
+            closeCursors(true);
+        } else {
+            rollBackImplicit();
+            closeCursors(false);
         }
         if (!committed && changedSinceCommit) {
             throw SqlState.INVALID_TRANSACTION_END.error("Writes cannot be rolled back");
@@ -324,13 +371,24 @@ public final class Session implements AutoCloseable {
         boolean committed = false;
         block = null;
         try {
-            ending.held().filter(_ -> commit).ifPresent(rows -> backend.write(rows.table(), rows.build()));
+            ending.held()
+                    .filter(_ -> commit)
+                    .ifPresent(rows ->
+                            backend.commit(rows.table(), rows.build(), variables.level(), new CompletableFuture<>()));
             committed = commit;
         } finally {
             ending.keepFirstRows(0);
             variables = committed ? ending.lasting : ending.before;
             countState(Math.min(stateBytes, weightWith(variables)));
             closeCursors(committed);
+        }
+    }
+
+    /** Returns whether it held rows. */
+    private boolean rollBackImplicit() {
+        variables = implicit.takeSettings(variables).before();
+        try (HeldRows rows = implicit.takeRows()) {
+            return rows != null;
         }
     }
 

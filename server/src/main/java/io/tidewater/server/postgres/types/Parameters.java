@@ -23,6 +23,9 @@ public final class Parameters {
     /** The client leaves the type to the server. */
     public static final int UNSPECIFIED = 0;
 
+    /** PostgreSQL's type {@code unknown}. */
+    private static final int UNKNOWN = 705;
+
     private static final int MAX_NUMBER_CHARS = 1_000;
     private static final int DATE_CHARS = "2027-01-05".length();
 
@@ -33,6 +36,11 @@ public final class Parameters {
             "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
 
     private Parameters() {}
+
+    /** What a type in a Parse message stands for. */
+    public static int declaredOid(int oid) {
+        return oid == UNKNOWN ? UNSPECIFIED : oid;
+    }
 
     /** Whether it is PostgreSQL's usual spelling of bytes. */
     public static boolean isHex(String text) {
@@ -50,7 +58,7 @@ public final class Parameters {
                             "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
         }
         String text = Message.decode(bytes);
-        boolean mayBeOther = text.startsWith("{") || (text.startsWith("\\x") && !isHex(text));
+        boolean mayBeOther = ArrayParameters.mayBeArray(text) || (text.startsWith("\\x") && !isHex(text));
         int oid = declaredOid == UNSPECIFIED && mayBeOther ? inferredOid.getAsInt() : declaredOid;
         if (declaredOid == PostgresType.TIMESTAMPTZ.oid()
                 && TextValues.asParameter(parse(PostgresType.TIMESTAMPTZ, text))
@@ -124,9 +132,11 @@ public final class Parameters {
         String text = meant == null ? given : meant;
         return switch (type) {
             case BOOL -> parseBoolean(text.strip());
-            case INT2, INT4, INT8, OID -> Long.parseLong(text.strip());
-            case FLOAT4 -> (float) parseFloating(text.strip());
-            case FLOAT8 -> parseFloating(text.strip());
+            case INT2 -> (long) Short.parseShort(text.strip());
+            case INT4 -> (long) Integer.parseInt(text.strip());
+            case INT8, OID -> Long.parseLong(text.strip());
+            case FLOAT4 -> (float) parseFloating(text.strip(), true);
+            case FLOAT8 -> parseFloating(text.strip(), false);
             case NUMERIC -> shortened(parseDecimal(text.strip()));
             case BYTEA -> TextFormat.parseBytes(given);
             case DATE, TIMESTAMP -> {
@@ -171,12 +181,19 @@ public final class Parameters {
         return parts.matches() ? parts : null;
     }
 
-    private static double parseFloating(String text) {
+    private static double parseFloating(String text, boolean single) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "nan" -> Double.NaN;
             case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-            default -> Math.copySign(exact(text).doubleValue(), text.startsWith("-") ? -1 : 1);
+            default -> {
+                BigDecimal exact = exact(text);
+                double nearest = single ? exact.floatValue() : exact.doubleValue();
+                if (Double.isInfinite(nearest) || (nearest == 0 && exact.signum() != 0)) {
+                    throw SqlState.OUT_OF_RANGE.error("A parameter is beyond the range of its type");
+                }
+                yield Math.copySign(nearest, text.startsWith("-") ? -1 : 1);
+            }
         };
     }
 
@@ -189,7 +206,9 @@ public final class Parameters {
     }
 
     private static Object parseDecimal(String text) {
-        return text.isEmpty() || text.charAt(text.length() - 1) > '9' ? (Object) parseFloating(text) : exact(text);
+        return text.isEmpty() || text.charAt(text.length() - 1) > '9'
+                ? (Object) parseFloating(text, false)
+                : exact(text);
     }
 
     private static BigDecimal exact(String text) {
