@@ -1,19 +1,26 @@
 package io.tidewater.scan.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.peers.testing.LoopbackNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** DuckDB takes some settings without obeying them, so these tests look at what it does. */
@@ -32,7 +39,7 @@ class EngineLimitsTest {
         node = new LoopbackNode(
                 "n1",
                 directory,
-                Map.of("query.memory_bytes", "64MiB", "query.spill_bytes", "128MiB", "query.threads", "1"));
+                Map.of("query.memory_bytes", "64MiB", "query.spill_bytes", "128MiB", "query.threads", "2"));
         engine = new DuckEngine(node.context());
     }
 
@@ -54,9 +61,82 @@ class EngineLimitsTest {
         }
     }
 
+    @Test
+    void whatCannotSpillIsRefusedAtTheMemoryLimit() {
+        long process = engine.pid(soon());
+
+        assertThat(row("SELECT len(list(range)) FROM range(1000000)")).containsExactly(1_000_000L);
+        assertThatThrownBy(() -> row("SELECT len(list(range)) FROM range(10000000)"))
+                .hasMessageContaining("needs more memory");
+        assertThat(engine.pid(soon()))
+                .as("the process did not have to be killed")
+                .isEqualTo(process);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void duckDbStartsNoThreadsOfItsOwnAndPinsNone() throws IOException {
+        row(SORT.formatted(2_000_000));
+        String ownCores = coresOf(Path.of("/proc/self"));
+        List<String> names = new ArrayList<>();
+        try (Stream<Path> tasks = Files.list(Path.of("/proc/%d/task".formatted(engine.pid(soon()))))) {
+            for (Path task : tasks.toList()) {
+                names.add(Files.readString(task.resolve("comm")).strip());
+                assertThat(coresOf(task)).isEqualTo(ownCores);
+            }
+        }
+
+        // A thread that DuckDB starts inherits the name of the one that opened it.
+        assertThat(names)
+                .filteredOn(name -> name.startsWith("engine-"))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+    }
+
+    /** A statement that is running keeps its connection, so the next gets another. */
+    @Test
+    void everyConnectionHasTheTimeZoneAndTheOtherSettings() {
+        try (BatchStream _ = engine.run(Statement.of("SELECT count(*) FROM range(1000000000000)"), soon())) {
+            assertThat(row("""
+                            SELECT TIMESTAMPTZ '2027-01-05 10:00+02'::TEXT, current_setting('Calendar'), current_setting('threads')::TEXT,
+                              current_setting('autoinstall_known_extensions') OR current_setting('allow_community_extensions')""")).containsExactly("2027-01-05 08:00:00+00", "gregorian", "2", false);
+            assertThat(
+                            row(
+                                    "SELECT current_setting('disable_database_invalidation'), current_setting('disabled_optimizers')"))
+                    .satisfiesExactly(
+                            keepsServing -> assertThat(keepsServing).isEqualTo(true),
+                            disabled ->
+                                    assertThat((String) disabled).contains("window_self_join", "late_materialization"));
+        }
+    }
+
+    @Test
+    void noExtensionIsLoadedUnasked() {
+        assertThatThrownBy(() -> row("SELECT stem('oil', 'english')"))
+                .hasMessageContaining("is not in the catalog, but it exists in the fts extension");
+    }
+
+    @Test
+    void noFileIsRemembered() {
+        Path file = directory.resolve("rows.parquet");
+        row("COPY (FROM range(100000)) TO '%s'".formatted(file));
+        row("SELECT max(range) FROM '%s'".formatted(file));
+
+        assertThat(row("SELECT count(*) FROM duckdb_external_file_cache()")).containsExactly(0L);
+    }
+
+    private static String coresOf(Path task) throws IOException {
+        return Files.readAllLines(task.resolve("status")).stream()
+                .filter(line -> line.startsWith("Cpus_allowed_list"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+
     private static List<@Nullable Object> row(String sql) {
-        return Results.rowsOf(engine.run(Statement.of(sql), Deadline.afterMillis(60_000))
-                        .drain())
-                .getFirst();
+        return Results.rowsOf(engine.run(Statement.of(sql), soon()).drain()).getFirst();
     }
 }
