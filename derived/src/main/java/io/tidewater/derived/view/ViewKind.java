@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
@@ -48,6 +49,11 @@ public final class ViewKind implements PieceKind {
 
     /** Releases before 0.4.0 used lower numbers. Their pieces may hold discarded or damaged rows, so none is read. */
     private static final long FIRST_LAYOUT = 2_048;
+
+    /** The pieces that 0.4.0 made for these aggregates lack the rows' positions, which settle ties, so none is read. */
+    private static final Pattern ARG_EXTREME = Pattern.compile("(?i)arg_?m(in|ax)|m(in|ax)_by");
+
+    private static final long FIRST_LAYOUT_OF_ARG_EXTREMES = 1 << 20;
 
     /**
      * One of the two statements that make pieces.
@@ -83,7 +89,8 @@ public final class ViewKind implements PieceKind {
 
     /** The layout depends on how rows expire, so each has pieces of its own. */
     public static long storageId(ViewDefinition view) {
-        return view.id() ^ ((FIRST_LAYOUT + view.layoutChanges()) << 40);
+        long first = ARG_EXTREME.matcher(view.sql()).find() ? FIRST_LAYOUT_OF_ARG_EXTREMES : FIRST_LAYOUT;
+        return view.id() ^ ((first + view.layoutChanges()) << 40);
     }
 
     ViewLayout layout() {

@@ -122,6 +122,16 @@ class ViewKindTest {
     }
 
     @Test
+    void onlyViewsThatSettleTiesLeaveTheirPiecesOf040Behind() {
+        long released = 7 ^ (2_048L << 40);
+        for (String call : List.of("arg_max", "ARGMIN", "\"max_by\"", "min_by", "corr")) {
+            ViewDefinition view = new ViewDefinition(7, "v", "SELECT %s(a, b), max(a) FROM t".formatted(call), 1);
+
+            assertThat(ViewKind.storageId(view) == released).as(call).isEqualTo(call.equals("corr"));
+        }
+    }
+
+    @Test
     void aLargeMergeGoesInSlicesAndLeavesEachGroupOnce() throws IOException {
         String sql = "SELECT date_trunc('minute', ts) AS minute, g, count(*) AS n FROM t GROUP BY 1, 2";
         define("ts", 0, sql);

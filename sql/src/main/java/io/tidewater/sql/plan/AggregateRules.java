@@ -6,7 +6,6 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
 import io.tidewater.sql.tree.Expr.Literal;
-import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
@@ -26,13 +25,15 @@ final class AggregateRules {
     private record Moments(Expr count, Expr squares) {}
 
     private final Partials partials;
+    private final ArgExtremes extremes;
     private final int groupKeyCount;
     private final Function<Expr, ResultColumn> typeOf;
     private final List<Item> extras = new ArrayList<>();
     private final Map<Call, Moments> moments = new HashMap<>();
 
     /** {@code typeOf} knows the aggregates and their arguments. */
-    AggregateRules(Partials partials, Function<Expr, ResultColumn> typeOf) {
+    AggregateRules(Partials partials, ArgExtremes extremes, Function<Expr, ResultColumn> typeOf) {
+        this.extremes = extremes;
         this.partials = partials;
         this.groupKeyCount = partials.keyCount();
         this.typeOf = typeOf;
@@ -71,8 +72,8 @@ final class AggregateRules {
             case "avg/1", "mean/1" -> average(call, type);
             case "min/1", "max/1", "bool_and/1", "bool_or/1", "bit_and/1", "bit_or/1", "bit_xor/1", "any_value/1" ->
                 selfMerging(call, type);
-            case "arg_min/2", "argmin/2", "min_by/2" -> extreme("min", call);
-            case "arg_max/2", "argmax/2", "max_by/2" -> extreme("max", call);
+            case "arg_min/2", "argmin/2", "min_by/2" -> extremes.split("min", call);
+            case "arg_max/2", "argmax/2", "max_by/2" -> extremes.split("max", call);
             case "var_samp/1", "variance/1" -> variance(call, 1);
             case "var_pop/1" -> variance(call, 0);
             case "stddev_samp/1", "stddev/1" -> Call.of("sqrt", variance(call, 1));
@@ -114,34 +115,6 @@ final class AggregateRules {
         NotPushable.unless(type.sqlType().equals("DOUBLE"), "only numbers can be averaged");
         Expr total = sum(over("sum", call.argument(0), call), type);
         return Call.of("/", Cast.of(total, "DOUBLE"), count(over("count", call.argument(0), call)));
-    }
-
-    /** Ties go to the least value for arg_min and the greatest for arg_max, however the rows are divided. */
-    private Expr extreme(String direction, Call call) {
-        Expr value = call.argument(0);
-        Expr rank = call.argument(1);
-        ResultColumn valueType = typeOf.apply(value);
-        ResultColumn rankType = typeOf.apply(rank);
-        Call best = bestPair(direction, rank, value, Exprs.conjuncts(call.filter()));
-        Call merged = bestPair(
-                direction,
-                Partials.restore(partials.nextState(0), rankType),
-                Partials.restore(partials.nextState(1), valueType),
-                List.of());
-        partials.addState(field(best, "rank"), Partials.carrier(rankType), _ -> field(merged, "rank"));
-        return partials.addState(field(best, "value"), Partials.carrier(valueType), _ -> field(merged, "value"));
-    }
-
-    private static Call bestPair(String direction, Expr rank, Expr value, List<Expr> filters) {
-        List<Expr> conditions = new ArrayList<>(filters);
-        conditions.add(Operator.IS_NOT_NULL.of(rank));
-        conditions.add(Operator.IS_NOT_NULL.of(value));
-        Call pair = Call.of("struct_pack").withArguments(List.of(new Item(rank, "rank"), new Item(value, "value")));
-        return Call.of(direction, pair).withFilter(Exprs.allOf(conditions));
-    }
-
-    private static Expr field(Expr struct, String name) {
-        return Call.of("struct_extract", struct, Literal.of(name));
     }
 
     private Expr variance(Call call, int lostDegrees) {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ final class Aggregation {
     private final Partials partials = new Partials();
     private final Map<Expr, Expr> overMerged = new HashMap<>();
     private final List<ResultColumn> columns;
+    private final ArgExtremes extremes;
     private final AggregateRules rules;
     private final Select.GroupBy groupBy;
 
@@ -72,7 +74,9 @@ final class Aggregation {
             overMerged.put(key, Partials.restore(partials.addKey(key, Partials.carrier(type)), type));
         }
         groupBy = new Select.GroupBy(partials.keyColumns(partials.keyCount()), written.sets(), false);
-        rules = new AggregateRules(partials, expr -> Objects.requireNonNull(types.get(expr)));
+        Function<Expr, ResultColumn> typeOf = expr -> Objects.requireNonNull(types.get(expr));
+        extremes = new ArgExtremes(partials, select.from(), typeOf);
+        rules = new AggregateRules(partials, extremes, typeOf);
         calls.forEach(call -> overMerged.put(call, rules.split(call)));
         if (!partials.hasStates() && written.keys().isEmpty()) {
             rules.count(Expr.Call.of("count_star"));
@@ -101,6 +105,11 @@ final class Aggregation {
 
     List<ResultColumn> columns() {
         return columns;
+    }
+
+    /** Whether the partial rows are made from {@link ArgExtremes#ROW_ORDER} too. */
+    boolean readsRowOrder() {
+        return extremes.readsRowOrder();
     }
 
     boolean hasGroupingSets() {
@@ -206,7 +215,10 @@ final class Aggregation {
         Set<Expr> wanted = new LinkedHashSet<>(keys);
         for (Expr.Call call : calls) {
             wanted.add(call);
-            call.arguments().forEach(argument -> wanted.add(argument.value()));
+            for (Item argument : call.arguments()) {
+                wanted.add(argument.value());
+                wanted.addAll(ArgExtremes.fieldsOf(argument.value()));
+            }
         }
         List<Item> items = new ArrayList<>();
         wanted.forEach(expr -> items.add(Item.of(Functions.hasAggregate(expr) ? expr : Expr.Call.of("first", expr))));

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the tables of one SELECT block with reads, and moves into those whatever work it safely can. */
@@ -151,8 +152,12 @@ final class BlockPlanner {
                         : null,
                 null,
                 Query.Limit.NONE);
-        return aggregation.finish(
-                add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
+        List<Column> fields = aggregation.readsRowOrder()
+                ? Stream.concat(scanned(driver, source).stream(), ArgExtremes.ROW_ORDER.stream())
+                        .distinct()
+                        .toList()
+                : scanned(driver, source);
+        return aggregation.finish(add(new Read.Scan(input(driver), source.definition(), fields, conditions, fragment)));
     }
 
     /**

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a GROUP BY's partial rows: keys, then states, all of storable types. Views store such rows, so the
- * layout that a given SELECT gets must not change between releases.
+ * layout that a given SELECT gets may change between releases only together with the name that its view is stored under.
  *
  * <p>Over partial rows and merged ones alike, a column is {@code partial.NAME}.
  */
