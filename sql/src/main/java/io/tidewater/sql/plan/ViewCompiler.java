@@ -25,7 +25,9 @@ import java.util.stream.Collectors;
 
 /** Checks that a SELECT can be kept up to date from partial rows, and splits it. Any thread may call, and it blocks. */
 public final class ViewCompiler {
-    private static final String INPUT = "view_rows";
+    /** What a plan calls the view's table. */
+    static final String INPUT = "view_rows";
+
     private static final int CACHED_PLANS = 1024;
 
     private final Engine engine;
@@ -103,7 +105,7 @@ public final class ViewCompiler {
                 .collect(Collectors.toSet());
         List<Column> read =
                 fields.stream().filter(field -> used.contains(field.name())).toList();
-        return new ViewPlan(aggregation, alias, where, read.isEmpty() ? List.of(Column.PARTITION) : read);
+        return new ViewPlan(block, aggregation, alias, where, read.isEmpty() ? List.of(Column.PARTITION) : read);
     }
 
     private static void requireIncremental(Query block, Select select) {

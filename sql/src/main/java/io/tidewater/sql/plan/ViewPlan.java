@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * so any thread may use it.
  */
 public final class ViewPlan {
+    private final Query written;
     private final Aggregation aggregation;
     private final String alias;
     private final @Nullable Expr where;
     private final List<Column> tableColumns;
     private final List<Column> partialColumns;
 
-    ViewPlan(Aggregation aggregation, String alias, @Nullable Expr where, List<Column> tableColumns) {
+    ViewPlan(Query written, Aggregation aggregation, String alias, @Nullable Expr where, List<Column> tableColumns) {
+        this.written = written;
         this.aggregation = aggregation;
         this.alias = alias;
         this.where = where;
@@ -101,6 +103,11 @@ public final class ViewPlan {
                                 .equals(partialColumns.stream()
                                         .map(Column::type)
                                         .toList()));
+    }
+
+    /** The view's SELECT before it was split, over {@link ViewCompiler#INPUT}. */
+    Query written() {
+        return written;
     }
 
     Query finish(String input) {

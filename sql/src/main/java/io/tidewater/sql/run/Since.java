@@ -5,11 +5,16 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.sql.plan.Increments;
+import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.plan.Source;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cuts from which a statement reads on. A table that has none is read whole. */
@@ -33,6 +38,21 @@ final class Since {
             if (starts.put(cut.tableId(), token) != null) {
                 throw invalid("Two 'since' tokens are of the same table");
             }
+        }
+    }
+
+    /** Refuses a statement that the request would run on increments, if it is not right on them. */
+    static void requireIncremental(
+            QueryRequest request, ParsedSelect statement, Supplier<Map<String, Source>> sources) {
+        if (request.follow() != null && statement.isLimited()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'follow' takes no LIMIT or OFFSET, since the result's cut would pass the rows that were left out");
+        }
+        if (request.follow() != null || !request.since().isEmpty()) {
+            Since since = new Since(request.since(), List.of());
+            Increments.check(
+                    statement, sources.get(), tableId -> request.follow() != null || since.starts.containsKey(tableId));
         }
     }
 
