@@ -2,7 +2,6 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.Wait;
@@ -104,11 +103,6 @@ final class Selects {
             this.query = query;
             Deadline deadline = query.deadline();
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
-            if (query.request().follow() != null && parsed.isLimited()) {
-                throw new TidewaterException(
-                        ErrorCode.INVALID_REQUEST,
-                        "'follow' takes no LIMIT or OFFSET, since the result's cut would pass the rows that were left out");
-            }
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
@@ -120,6 +114,10 @@ final class Selects {
                 query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
                         .toList());
             }
+            Since.requireIncremental(
+                    query.request(),
+                    parsed,
+                    () -> sources(parsed, entries, table -> table.schema().version(), deadline));
             query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
