@@ -1,5 +1,6 @@
 package io.tidewater.core;
 
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** An error as it travels: a code, a message, and whichever details tell the caller what to do next. */
@@ -19,6 +20,14 @@ public record Problem(
 
     public Problem withRetryAfterMillis(long millis) {
         return new Problem(code, message, millis, outcome, level, token, nextSequence, generation);
+    }
+
+    /** As a client gets it, on any port. A refusal whose cause has no estimate of its own gets a short one, with jitter. */
+    public Problem withRetryHint() {
+        boolean isRefusal = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
+        return isRefusal && retryAfterMillis == null
+                ? withRetryAfterMillis(ThreadLocalRandom.current().nextLong(100, 400))
+                : this;
     }
 
     public Problem withOutcome(Outcome value) {

@@ -174,8 +174,7 @@ public final class Dispatcher<C> {
             } catch (RuntimeException e) {
                 Problem problem = describe(e);
                 if (wantsAnswer) {
-                    context.writeAndFlush(
-                            Frames.encode(context.alloc(), Frames.FAILURE, methodId, call, Frames.PROBLEM, problem));
+                    context.writeAndFlush(failure(context, methodId, call, problem));
                 }
             }
         }
@@ -189,10 +188,8 @@ public final class Dispatcher<C> {
                 context.close();
             } else {
                 Problem problem = Problem.of(ErrorCode.OVERLOADED, "This node has too many requests arriving")
-                        .withOutcome(Outcome.NOT_WRITTEN)
-                        .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(100, 400));
-                context.writeAndFlush(
-                        Frames.encode(context.alloc(), Frames.FAILURE, methodId, call, Frames.PROBLEM, problem));
+                        .withOutcome(Outcome.NOT_WRITTEN);
+                context.writeAndFlush(failure(context, methodId, call, problem));
             }
         }
 
@@ -285,16 +282,21 @@ public final class Dispatcher<C> {
             try {
                 frame = failure == null
                         ? Frames.encode(context.alloc(), Frames.ANSWER, method.id(), call, codecs.of(method), value)
-                        : Frames.encode(
-                                context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(failure));
+                        : failure(context, method.id(), call, describe(failure));
             } catch (RuntimeException e) {
                 codecs.startAfresh(method);
-                frame = Frames.encode(context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(e));
+                frame = failure(context, method.id(), call, describe(e));
             }
             context.writeAndFlush(frame, context.voidPromise());
             if (openRequests-- == MAX_OPEN_REQUESTS) {
                 paceReading(context);
             }
+        }
+
+        /** Another node gets no made-up hint, since it goes by whether there is one. */
+        private ByteBuf failure(ChannelHandlerContext context, int methodId, int call, Problem problem) {
+            Problem told = node == null ? problem.withRetryHint() : problem;
+            return Frames.encode(context.alloc(), Frames.FAILURE, methodId, call, Frames.PROBLEM, told);
         }
 
         private void paceReading(ChannelHandlerContext context) {
@@ -326,7 +328,7 @@ public final class Dispatcher<C> {
             Problem problem = cause instanceof CorruptedFrameException
                     ? Problem.of(ErrorCode.UNAVAILABLE, "A frame is damaged: " + cause.getMessage())
                     : describe(cause);
-            context.writeAndFlush(Frames.encode(context.alloc(), Frames.FAILURE, 0, 0, Frames.PROBLEM, problem))
+            context.writeAndFlush(failure(context, 0, 0, problem))
                     .addListener(ChannelFutureListener.CLOSE);
         }
     }

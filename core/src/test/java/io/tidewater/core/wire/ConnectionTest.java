@@ -32,6 +32,9 @@ class ConnectionTest {
     private static final Method<Text, Text> FOR_NODES =
             Method.of(150, "peer echo", Method.Lane.CONTROL, Text.class, Text.class);
 
+    private static final Method<Text, Text> FAILING =
+            Method.of(52, "failing", Method.Lane.CONTROL, Text.class, Text.class);
+
     private final Network network = new Network("test", 2);
     private final List<String> heard = new CopyOnWriteArrayList<>();
     private final InetSocketAddress address;
@@ -50,6 +53,10 @@ class ConnectionTest {
         });
         dispatcher.serve(FOR_NODES, (text, _) -> CompletableFuture.completedFuture(text));
         dispatcher.serve(SILENT, (_, _) -> new CompletableFuture<>());
+        dispatcher.serve(
+                FAILING,
+                (code, _) -> CompletableFuture.failedFuture(
+                        new TidewaterException(ErrorCode.valueOf(code.value()), "No")));
         address = (InetSocketAddress)
                 network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), dispatcher::attach)
                         .localAddress();
@@ -103,6 +110,18 @@ class ConnectionTest {
                     .contains("protocol %d to nodes, and node n2 speaks %d. Run one release".formatted(own, other));
         }
         assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void aClientsRefusalsHaveARetryHint() {
+        Connection client = new Connection(network, address, Hello.ofClient("key"));
+        for (ErrorCode code : ErrorCode.values()) {
+            Problem problem = problemOf(client.call(FAILING, new Text(code.name()), 60_000));
+
+            assertThat(problem.retryAfterMillis() != null)
+                    .as(code.name())
+                    .isEqualTo(code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE);
+        }
     }
 
     @Test

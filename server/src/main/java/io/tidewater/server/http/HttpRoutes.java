@@ -13,7 +13,6 @@ import io.tidewater.core.wire.ClientBuffers;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Gatekeeper;
-import io.tidewater.server.service.Refusals;
 import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -293,7 +292,7 @@ public final class HttpRoutes {
         } else if (problem.code() == ErrorCode.UNAUTHENTICATED) {
             exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
-        problem = Refusals.withHint(problem);
+        problem = problem.withRetryHint();
         Long millis = problem.retryAfterMillis();
         if (millis != null) {
             exchange.setHeader(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(millis, 1_000)));

@@ -10,9 +10,6 @@ public final class Refusals {
 
     /** A refusal whose cause has no estimate of its own gets a short one, with jitter. */
     public static Problem withHint(Problem problem) {
-        boolean refusal = problem.code().isTransient() && problem.code() != ErrorCode.TIMEOUT;
-        return refusal && problem.retryAfterMillis() == null
-                ? problem.withRetryAfterMillis(ThreadLocalRandom.current().nextLong(100, 400))
-                : problem;
+        return problem.withRetryHint();
     }
 }
