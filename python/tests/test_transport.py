@@ -4,8 +4,8 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from tidewater import Client
-from tidewater.transport import Transport
+from tidewater import Client, TidewaterError
+from tidewater.transport import RetryBudget, Transport
 
 
 class SlowReader(BaseHTTPRequestHandler):
@@ -58,3 +58,30 @@ def test_an_insert_lists_the_partitions_that_it_read_at_an_older_position():
         )
 
     assert result.behind == [("readings", 3)]
+
+
+def test_once_the_retry_budget_is_spent_only_answers_and_time_earn_more():
+    seconds = [0.0]
+    budget = RetryBudget(lambda: seconds[0])
+
+    def retries():
+        return sum(budget.allows(TidewaterError("OVERLOADED", "Busy")) for _ in range(1000))
+
+    assert retries() == 100
+    assert budget.allows(TidewaterError("UNAVAILABLE", "A node has gone"))
+    for _ in range(55):
+        budget.note_answer()
+    assert retries() == 5
+    seconds[0] = 2
+    assert retries() == 20
+
+
+def test_a_spent_retry_budget_fails_a_refused_read_but_not_a_refused_insert():
+    refusal = b'{"error": {"code": "OVERLOADED", "message": "Busy", "retry_after_ms": 1, "outcome": "not_written"}}'
+    with serve(*[whole(refusal, b"429 Too Many Requests")] * 103, whole(b'{"token": "t"}')) as server:
+        client = Client(f"http://127.0.0.1:{server.server_port}")
+        client._retries = RetryBudget(lambda: 0)
+
+        with pytest.raises(TidewaterError, match="Busy"):
+            client.query("SELECT 1")
+        assert client.query("INSERT INTO t VALUES (1)").cut == "t"

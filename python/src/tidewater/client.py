@@ -15,7 +15,7 @@ import pyarrow
 
 from tidewater.encoding import to_json, to_parameter
 from tidewater.producer import Ack, Producer
-from tidewater.transport import Transport, retry
+from tidewater.transport import RetryBudget, Transport, retry
 
 if TYPE_CHECKING:
     import pandas
@@ -79,6 +79,7 @@ class Client:
     ) -> None:
         self._transport = Transport([urls] if isinstance(urls, str) else urls, key, ca_file)
         self._timeout = timeout
+        self._retries = RetryBudget()
 
     def producer(self, table: str, producer_id: str | None = None) -> Producer:
         """Opens a producer. A table remembers every ID for good, so give a job that runs often an ID of its own."""
@@ -113,8 +114,9 @@ class Client:
         response = retry(
             lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=only_reads),
             timeout or self._timeout,
-            lambda error: only_reads or error.outcome == "not_written",
+            self._retries.allows if only_reads else lambda error: error.outcome == "not_written",
         )
+        self._retries.note_answer()
         if response.headers["Content-Type"] == "application/json":
             write = json.loads(response.data)
             return Result(pyarrow.Table.from_pylist([write]), write["token"], _partitions(write.get("behind", [])))

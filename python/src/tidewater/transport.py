@@ -29,6 +29,37 @@ _MAX_PROBE_SECONDS = 5.0
 _CONNECT_SECONDS = 2.0
 # The times for a request grow with its body, as for a link this slow.
 _SLOW_BYTES_PER_SECOND = 100_000
+# After this many retries of refused reads, a client gets one for every ten answers, and ten a second.
+_SPARE_RETRIES = 100
+_RETRIES_PER_ANSWER = 0.1
+_FREE_RETRIES_PER_SECOND = 10
+
+
+class RetryBudget:
+    """Keeps the retries of refused reads from adding to an overload, as gRPC's does. Threads may share it."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._clock = clock
+        self._lock = threading.Lock()
+        self._tokens: float = _SPARE_RETRIES
+        self._filled = clock()
+
+    def note_answer(self) -> None:
+        with self._lock:
+            self._tokens += _RETRIES_PER_ANSWER
+
+    def allows(self, error: TidewaterError) -> bool:
+        """Pays for a retry. Those that a failover needs are free."""
+        if error.code != "OVERLOADED":
+            return True
+        with self._lock:
+            now = self._clock()
+            self._tokens = min(_SPARE_RETRIES, self._tokens + (now - self._filled) * _FREE_RETRIES_PER_SECOND)
+            self._filled = now
+            if self._tokens < 1:
+                return False
+            self._tokens -= 1
+            return True
 
 
 class Transport:

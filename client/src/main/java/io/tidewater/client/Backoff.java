@@ -19,6 +19,11 @@ final class Backoff {
         if (hintMillis != null) {
             return (long) (MILLISECONDS.toNanos(Math.max(1, hintMillis)) * random.nextDouble(1, 1.25));
         }
+        return delayNanos(earlierFailures, random);
+    }
+
+    /** For a retry to which no hint applies. */
+    static long delayNanos(int earlierFailures, RandomGenerator random) {
         long millis = Math.min(MAX_MILLIS, FIRST_MILLIS << Math.min(earlierFailures, 16));
         return (long) (MILLISECONDS.toNanos(millis) * random.nextDouble(0.5, 1));
     }

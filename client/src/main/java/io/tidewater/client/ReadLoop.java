@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
 import java.time.Duration;
@@ -19,10 +20,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries reads on one event loop, which owns all its state. A read is retried until its deadline. If its node stops
+ * Carries reads on one event loop, which owns all its state. A read is retried until its deadline, and one that is
+ * refused for overload only while the retry budget lasts. If its node stops
  * showing signs of life, it goes to another as well, and the first answer counts. A slow statement on a living node is
  * never repeated. See {@code journal/cheap-interfaces.md}.
  */
@@ -96,6 +99,9 @@ final class ReadLoop {
         int count = pace.nodesFor(newReads, open.size(), nowNanos);
         String next = nodes.chooseAmong(count, turn++, nowNanos);
         String other = nodes.chooseAmong(count, ThreadLocalRandom.current().nextInt(), nowNanos);
+        if (other.equals(next)) {
+            other = nodes.chooseAmong(count, turn, nowNanos);
+        }
         return waitingAt.getOrDefault(other, 0) < waitingAt.getOrDefault(next, 0) ? other : next;
     }
 
@@ -161,7 +167,7 @@ final class ReadLoop {
             health.silent(address);
             if (copies < MAX_COPIES && !deadline.hasPassed()) {
                 String other = choose(1);
-                if (!health.isSuspect(other) && pace.mayCopy()) {
+                if (!health.isSuspect(other) && pace.mayCopy(nowNanos)) {
                     sendTo(other);
                 }
             }
@@ -202,17 +208,36 @@ final class ReadLoop {
                 health.silent(node);
             }
             address = null;
-            long delayNanos = Backoff.delayNanos(failure.problem(), failures, ThreadLocalRandom.current());
-            if (failure.code() == ErrorCode.OVERLOADED) {
-                delayNanos = ReadPace.afterRefusalNanos(delayNanos, failures, deadline.nanos() - System.nanoTime());
-            }
+            long delayNanos = delayNanos(failure.problem());
             failures++;
-            if (failure.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
-                loop.schedule(() -> attemptOn(choose(1)), delayNanos, NANOSECONDS);
-            } else {
+            if (!failure.code().isTransient()
+                    || NANOSECONDS.toMillis(delayNanos) >= deadline.remainingMillis()
+                    || (failure.code() == ErrorCode.OVERLOADED && !pace.mayRetry(System.nanoTime()))) {
                 open.remove(this);
                 result.completeExceptionally(failure);
+                return;
             }
+            // A node that refuses at once would otherwise look idle, and be given more.
+            waitingAt.merge(node, 1, Integer::sum);
+            loop.schedule(
+                    () -> {
+                        attemptOn(choose(1));
+                        waitingAt.merge(node, -1, Integer::sum);
+                    },
+                    delayNanos,
+                    NANOSECONDS);
+        }
+
+        private long delayNanos(Problem problem) {
+            RandomGenerator random = ThreadLocalRandom.current();
+            if (problem.code() == ErrorCode.UNAVAILABLE && failures == 0) {
+                // The hint is one node's, and the next attempt goes to another.
+                return Backoff.delayNanos(failures, random);
+            }
+            long delayNanos = Backoff.delayNanos(problem, failures, random);
+            return problem.code() == ErrorCode.OVERLOADED
+                    ? ReadPace.afterRefusalNanos(delayNanos, failures, deadline.nanos() - System.nanoTime())
+                    : delayNanos;
         }
     }
 }

@@ -3,6 +3,8 @@ package io.tidewater.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidewater.core.TokenBucket;
+
 /** What is usual for one thread's reads, and what follows from that. It reads no clock. */
 final class ReadPace {
     /** A living node may be off its core for a few milliseconds. */
@@ -16,6 +18,15 @@ final class ReadPace {
     private static final int SPARE_COPIES = 256;
 
     private static final int ANSWERS_FOR_A_COPY = 8;
+
+    /** The retry budget, as in gRPC and Finagle: after this many retries of refused reads, only a share of the answers earn one. */
+    private static final int SPARE_RETRIES = 1_000;
+
+    private static final int ANSWERS_FOR_A_RETRY = 10;
+
+    /** So a caller with few reads never runs out. */
+    private static final int FREE_RETRIES_PER_SECOND = 10;
+
     private static final int MAX_DOUBLINGS = 3;
 
     /** Reads a second that are worth another connection. */
@@ -33,13 +44,16 @@ final class ReadPace {
     private static final long MIN_MEDIAN_NANOS = 100_000;
     private static final long MAX_GATHERING_NANOS = MILLISECONDS.toNanos(4);
 
+    private final TokenBucket copies;
+    private final TokenBucket retries;
     private long medianNanos = MAX_PATIENCE_NANOS;
     private long windowNanos;
-    private int credit = SPARE_COPIES * ANSWERS_FOR_A_COPY;
     private int reads;
     private long readsPerSecond;
 
     ReadPace(long nowNanos) {
+        copies = new TokenBucket(SPARE_COPIES, 0, nowNanos);
+        retries = new TokenBucket(SPARE_RETRIES, FREE_RETRIES_PER_SECOND, nowNanos);
         windowNanos = nowNanos;
     }
 
@@ -57,7 +71,8 @@ final class ReadPace {
 
     /** Equal steps up and down lead to the median, which a stall's late answers hardly move. */
     void answered(long tookNanos) {
-        credit = Math.min(credit + 1, SPARE_COPIES * ANSWERS_FOR_A_COPY);
+        copies.add(1.0 / ANSWERS_FOR_A_COPY);
+        retries.add(1.0 / ANSWERS_FOR_A_RETRY);
         long stepNanos = Long.signum(tookNanos - medianNanos) * (medianNanos / 16);
         medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS);
     }
@@ -75,10 +90,13 @@ final class ReadPace {
     }
 
     /** Asks leave to send a read to a further node. */
-    boolean mayCopy() {
-        boolean may = credit >= ANSWERS_FOR_A_COPY;
-        credit -= may ? ANSWERS_FOR_A_COPY : 0;
-        return may;
+    boolean mayCopy(long nowNanos) {
+        return copies.tryTake(nowNanos);
+    }
+
+    /** Asks leave to send a read again that was refused for overload. */
+    boolean mayRetry(long nowNanos) {
+        return retries.tryTake(nowNanos);
     }
 
     /** A read that is refused again and again stays away ever longer, but for at most half of the time that it has left. */

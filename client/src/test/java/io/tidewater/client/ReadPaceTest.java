@@ -37,19 +37,37 @@ class ReadPaceTest {
     @Test
     void copiesAndRetriesCannotMultiplyAnOverload() {
         int burst = 0;
-        while (pace.mayCopy()) {
+        while (pace.mayCopy(0)) {
             burst++;
         }
         int later = 0;
         for (int read = 0; read < 800; read++) {
             pace.answered(MILLI);
-            later += pace.mayCopy() ? 1 : 0;
+            later += pace.mayCopy(0) ? 1 : 0;
         }
         assertThat(burst).isEqualTo(256);
         assertThat(later).isEqualTo(100);
         assertThat(ReadPace.afterRefusalNanos(10, 0, 1_000)).isEqualTo(10);
         assertThat(ReadPace.afterRefusalNanos(10, 9, 1_000)).isEqualTo(80);
         assertThat(ReadPace.afterRefusalNanos(10, 9, 60)).isEqualTo(30);
+    }
+
+    @Test
+    void onceTheRetryBudgetIsSpentOnlyAnswersAndTimeEarnMore() {
+        assertThat(retriesAt(0)).isEqualTo(1_000);
+        for (int read = 0; read < 505; read++) {
+            pace.answered(MILLI);
+        }
+        assertThat(retriesAt(0)).isEqualTo(50);
+        assertThat(retriesAt(2_000 * MILLI)).isEqualTo(20);
+    }
+
+    private int retriesAt(long nowNanos) {
+        int retries = 0;
+        while (pace.mayRetry(nowNanos)) {
+            retries++;
+        }
+        return retries;
     }
 
     @Test

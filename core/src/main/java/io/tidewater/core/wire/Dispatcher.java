@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -328,8 +327,7 @@ public final class Dispatcher<C> {
             Problem problem = cause instanceof CorruptedFrameException
                     ? Problem.of(ErrorCode.UNAVAILABLE, "A frame is damaged: " + cause.getMessage())
                     : describe(cause);
-            context.writeAndFlush(failure(context, 0, 0, problem))
-                    .addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(failure(context, 0, 0, problem)).addListener(ChannelFutureListener.CLOSE);
         }
     }
 

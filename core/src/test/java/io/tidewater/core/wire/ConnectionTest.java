@@ -55,8 +55,8 @@ class ConnectionTest {
         dispatcher.serve(SILENT, (_, _) -> new CompletableFuture<>());
         dispatcher.serve(
                 FAILING,
-                (code, _) -> CompletableFuture.failedFuture(
-                        new TidewaterException(ErrorCode.valueOf(code.value()), "No")));
+                (code, _) ->
+                        CompletableFuture.failedFuture(new TidewaterException(ErrorCode.valueOf(code.value()), "No")));
         address = (InetSocketAddress)
                 network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), dispatcher::attach)
                         .localAddress();

@@ -300,7 +300,7 @@ public final class HttpRoutes {
         if (exchange.isStreaming()) {
             exchange.breakOff(("\n" + Json.error(problem) + "\n").getBytes(UTF_8));
         } else {
-            Json.send(exchange, problem.code().httpStatus(), Json.error(problem));
+            Json.sendError(exchange, problem);
         }
     }
 

@@ -1,8 +1,6 @@
 package io.tidewater.server.service;
 
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** What every refusal tells its client. */
 public final class Refusals {
