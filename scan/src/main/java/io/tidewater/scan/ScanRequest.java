@@ -20,13 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param filters rows that fail one may be left out, or may not. They can be on columns that are not listed
  * @param fragment null gives the rows themselves, as {@code columns}. When a filter names values of the table's key,
  *     that is by far the cheapest way: no other node then starts DuckDB on hot rows
+ * @param isLong whether it is for a long query, whose tasks yield to others
  */
 public record ScanRequest(
         Cut cut,
         @Nullable PositionRanges only,
         List<Column> columns,
         List<ColumnFilter> filters,
-        @Nullable Fragment fragment) {
+        @Nullable Fragment fragment,
+        boolean isLong) {
+    public ScanRequest(
+            Cut cut,
+            @Nullable PositionRanges only,
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            @Nullable Fragment fragment) {
+        this(cut, only, columns, filters, fragment, false);
+    }
+
+    public ScanRequest asLong(boolean value) {
+        return new ScanRequest(cut, only, columns, filters, fragment, value);
+    }
+
     /**
      * A SELECT that is run on each of some disjoint sets of rows, which together are all rows. The scan gives their
      * results one after another. A set without rows may be skipped, so there may be no result at all, even from an

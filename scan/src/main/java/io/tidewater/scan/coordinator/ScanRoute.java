@@ -70,6 +70,11 @@ public final class ScanRoute implements Route<Job, StoredFile> {
     }
 
     @Override
+    public boolean scans(Job shape) {
+        return shape.key() == null;
+    }
+
+    @Override
     public GroupMethod<Order<Job>, TripProtocol.Stop<StoredFile>, TripProtocol.Answer> method() {
         return method;
     }

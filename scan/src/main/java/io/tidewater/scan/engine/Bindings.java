@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
@@ -44,17 +43,18 @@ final class Bindings {
         });
     }
 
-    Request request(boolean describes, String sql, ColumnBatch parameters) {
+    Request request(boolean describes, Statement statement) {
         return new Request(
                 describes,
-                sql,
-                parameters,
+                statement.sql(),
+                Parameters.toRow(statement.parameters()),
                 List.copyOf(relations.values()),
                 sources.stream()
                         .map(source -> new Request.Source(source.columns(), source.estimatedRows(), source.isAtHand()))
                         .toList(),
                 ranges,
-                readsFiles);
+                readsFiles,
+                statement.isLong());
     }
 
     RowSource source(int slot) {

@@ -37,7 +37,7 @@ final class Execution implements BatchStream {
     Execution(Statement statement, boolean describes, Delivery batches, long heldBytes, Deadline deadline) {
         this.heldBytes = heldBytes;
         this.bindings = new Bindings(statement.inputs());
-        this.request = bindings.request(describes, statement.sql(), Parameters.toRow(statement.parameters()));
+        this.request = bindings.request(describes, statement);
         this.deadline = deadline;
         this.batches = batches;
         this.held = new Holdback(Delivery.MAX_AHEAD_BYTES, batches::put);

@@ -12,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param parameters {@code $1} first: null, or a class that {@code ColumnVector.valueAt} returns. A String is taken as
  *     a quoted literal would be. Those that the text does not use are ignored
  * @param inputs by the unqualified table name that the text uses, without regard to case
+ * @param isLong whether it is part of a long query, and so runs at a low priority
  */
-public record Statement(String sql, List<? extends @Nullable Object> parameters, Map<String, Input> inputs) {
+public record Statement(
+        String sql, List<? extends @Nullable Object> parameters, Map<String, Input> inputs, boolean isLong) {
+    public Statement(String sql, List<? extends @Nullable Object> parameters, Map<String, Input> inputs) {
+        this(sql, parameters, inputs, false);
+    }
+
     public static Statement of(String sql) {
         return new Statement(sql, List.of(), Map.of());
+    }
+
+    public Statement asLong(boolean value) {
+        return new Statement(sql, parameters, inputs, value);
     }
 
     /** The same whenever a client repeats it. Instants are left out, since one of them is the time of its start. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param picksRows whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself
  * @param sql null to send the rows themselves, or their rollup or top
  * @param rollup the same as the SQL, and likewise {@code top}
+ * @param isLong whether it is for a long query, whose tasks yield to others
  */
 public record Job(
         long tableId,
@@ -39,7 +40,8 @@ public record Job(
         @Nullable Removal removal,
         @Nullable Sql sql,
         @Nullable Rollup rollup,
-        @Nullable Top top) {
+        @Nullable Top top,
+        boolean isLong) {
     /** A fragment as it travels. */
     public record Sql(
             String text,
@@ -103,7 +105,8 @@ public record Job(
                 removalFor(table, request),
                 sql,
                 fragment == null ? null : fragment.rollup(),
-                fragment == null ? null : fragment.top());
+                fragment == null ? null : fragment.top(),
+                request.isLong());
     }
 
     /** Floors below a filter on time remove nothing that it wants. Without them, kept rollups outlast each rise of the floor. */
@@ -134,7 +137,7 @@ public record Job(
     }
 
     public Job with(List<ColumnFilter> others) {
-        return new Job(tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top);
+        return new Job(tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top, isLong);
     }
 
     /** A filter that gives the fragment's result by itself, or null if none can. */

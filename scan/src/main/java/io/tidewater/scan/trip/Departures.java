@@ -1,75 +1,129 @@
 package io.tidewater.scan.trip;
 
-import java.util.ArrayDeque;
+import io.tidewater.scan.ReadQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one table's waiting reads leave on the next trip. A few trips run at a time, so the busier the nodes are,
  * the more reads share each message. It does no I/O and reads no clock, and one thread owns it.
+ *
+ * <p>The reads of a trip that a late or failed node has turned back wait again, and one at a time scouts the way. The general path
+ * costs ten times as much, so they take it only if the trouble outlasts a failover.
  */
-final class Departures<R> {
-    static final int MAX_WAITING = 2_048;
+final class Departures<R extends Departures.Read> {
     static final int MAX_READS_IN_TRIP = 64;
+
+    /** Full trips gain nothing by waiting, and with so few under way the nodes would be idle between them. */
+    private static final int BACKLOG_FACTOR = 2;
+
+    static final long SCOUT_GAP_MILLIS = 10;
+    static final long LASTING_TROUBLE_MILLIS = 3_000;
+
+    /** A line in lasting trouble holds no reads, and is remembered for this long after its last scout. */
+    private static final long MEMORY_MILLIS = 1_000;
+
+    /** A waiting read. It is equal only to itself. */
+    interface Read {
+        /** If not null, the read leaves only with those of an equal one, which cost nothing more. */
+        @Nullable
+        Object party();
+
+        long cameMillis();
+
+        /** After this, the read is no longer worth starting. */
+        long untilMillis();
+
+        long heapBytes();
+
+        /** Leaves it to the general path. */
+        void decline();
+
+        void refuse();
+    }
 
     /** How many trips may run at once, for one company and for all. */
     record Limits(int ofCompany, int ofTable) {}
 
     record Departure<R>(Object company, List<R> reads) {}
 
-    private record Waiting<R>(@Nullable Object party, R read, long sinceMillis, long untilMillis) {}
-
     private static final class Line<R> {
-        final Deque<Waiting<R>> waiting = new ArrayDeque<>();
-        final Backlog order = new Backlog();
+        final ReadQueue<R> waiting;
         int running;
+
+        /** Whether its last trip was turned back. The times count only then. */
+        boolean isTroubled;
+
+        long firstTroubleMillis;
+        long lastTroubleMillis;
+
+        Line(long nowMillis) {
+            waiting = new ReadQueue<>(nowMillis);
+        }
+
+        boolean hasLastingTrouble() {
+            return isTroubled && lastTroubleMillis - firstTroubleMillis >= LASTING_TROUBLE_MILLIS;
+        }
+
+        boolean mayLeave(Limits limits, long nowMillis) {
+            return isTroubled
+                    ? running == 0 && nowMillis - lastTroubleMillis >= SCOUT_GAP_MILLIS
+                    : running < limits.ofCompany() * (waiting.size() < MAX_READS_IN_TRIP ? 1 : BACKLOG_FACTOR);
+        }
+
+        boolean isIdle(long nowMillis) {
+            return running == 0
+                    && waiting.isEmpty()
+                    && (!hasLastingTrouble() || nowMillis - lastTroubleMillis >= MEMORY_MILLIS);
+        }
     }
 
-    private final Consumer<R> refuse;
+    private final long maxBytes;
 
     /** The one that has gone longest without a trip comes first. */
     private final SequencedMap<Object, Line<R>> lines = new LinkedHashMap<>();
 
-    private int waiting;
+    private long waitingBytes;
     private int running;
 
-    Departures(Consumer<R> refuse) {
-        this.refuse = refuse;
+    /** @param maxBytes for the reads that wait */
+    Departures(long maxBytes) {
+        this.maxBytes = maxBytes;
     }
 
-    /**
-     * @param party if not null, the read leaves only with those of an equal one, which cost nothing more
-     * @param untilMillis after this, the read is no longer worth starting
-     */
-    void add(Object company, @Nullable Object party, R read, long nowMillis, long untilMillis) {
-        Line<R> line = lines.computeIfAbsent(company, _ -> new Line<>());
-        line.waiting.add(new Waiting<>(party, read, nowMillis, untilMillis));
-        if (++waiting > MAX_WAITING) {
+    void add(Object company, R read, Limits limits) {
+        long nowMillis = read.cameMillis();
+        Line<R> line = lines.computeIfAbsent(company, _ -> new Line<>(nowMillis));
+        if (line.hasLastingTrouble() && !line.mayLeave(limits, nowMillis)) {
+            read.decline();
+        } else if (line.waiting.admits(nowMillis)) {
+            line.waiting.add(read, nowMillis);
+            waitingBytes += read.heapBytes();
+        } else {
+            read.refuse();
+        }
+        while (waitingBytes > maxBytes) {
             Line<R> longest = Collections.max(lines.values(), Comparator.comparingInt(some -> some.waiting.size()));
-            refuse(longest.waiting.removeFirst());
-            forgetIdleLines();
+            left(longest.waiting.removeOldest()).refuse();
         }
     }
 
     /** Null if no trip may leave now. Each that does must be {@link #ended}. */
     @Nullable
     Departure<R> next(Limits limits, long nowMillis) {
-        if (waiting == 0 || running >= limits.ofTable()) {
+        if (waitingBytes == 0 || running >= limits.ofTable()) {
             return null;
         }
         for (Map.Entry<Object, Line<R>> entry : lines.entrySet()) {
             Line<R> line = entry.getValue();
-            List<R> reads = line.running < limits.ofCompany() ? take(line, limits, nowMillis) : List.of();
+            List<R> reads = line.mayLeave(limits, nowMillis) ? take(line, limits, nowMillis) : List.of();
             if (!reads.isEmpty()) {
                 line.running++;
                 running++;
@@ -77,79 +131,78 @@ final class Departures<R> {
                 return new Departure<>(entry.getKey(), reads);
             }
         }
-        forgetIdleLines();
         return null;
     }
 
     /** A node reads for one trip on one thread, so a backlog is spread over all the trips that may run. */
     private List<R> take(Line<R> line, Limits limits, long nowMillis) {
-        int count = Math.min(MAX_READS_IN_TRIP, Math.ceilDiv(line.waiting.size(), limits.ofCompany()));
+        int count = line.isTroubled
+                ? 1
+                : Math.min(MAX_READS_IN_TRIP, Math.ceilDiv(line.waiting.size(), limits.ofCompany()));
         List<R> reads = new ArrayList<>(count);
         while (reads.size() < count && !line.waiting.isEmpty()) {
-            long waitedMillis = nowMillis - line.waiting.getFirst().sinceMillis();
-            Waiting<R> next =
-                    line.order.takesNewest(waitedMillis) ? line.waiting.removeLast() : line.waiting.removeFirst();
+            R next = left(line.waiting.take(nowMillis));
             if (nowMillis > next.untilMillis()) {
-                refuse(next);
-            } else {
-                waiting--;
-                reads.add(next.read());
-                if (next.party() != null) {
-                    takeParty(line, next.party(), reads);
-                    break;
-                }
+                giveUp(line, next, nowMillis);
+                continue;
+            }
+            reads.add(next);
+            Object party = next.party();
+            if (party != null) {
+                line.waiting.takeAll(other -> party.equals(other.party())).forEach(other -> reads.add(left(other)));
+                break;
             }
         }
         return reads;
     }
 
-    private void takeParty(Line<R> line, Object party, List<R> reads) {
-        for (Iterator<Waiting<R>> others = line.waiting.iterator(); others.hasNext(); ) {
-            Waiting<R> other = others.next();
-            if (party.equals(other.party())) {
-                others.remove();
-                waiting--;
-                reads.add(other.read());
-            }
-        }
-    }
-
-    void ended(Departure<R> trip) {
+    /** @param turnedBack those of its reads that a later trip may serve */
+    void ended(Departure<R> trip, List<R> turnedBack, long nowMillis) {
         Line<R> line = Objects.requireNonNull(lines.get(trip.company()));
         running--;
-        if (--line.running == 0 && line.waiting.isEmpty()) {
+        line.running--;
+        line.firstTroubleMillis = line.isTroubled ? line.firstTroubleMillis : nowMillis;
+        line.lastTroubleMillis = nowMillis;
+        line.isTroubled = !turnedBack.isEmpty();
+        for (R read : turnedBack) {
+            line.waiting.putBack(read, read.cameMillis());
+            waitingBytes += read.heapBytes();
+        }
+        if (line.hasLastingTrouble()) {
+            line.waiting.removeAll(_ -> true).forEach(read -> left(read).decline());
+        }
+        if (line.isIdle(nowMillis)) {
             lines.remove(trip.company());
         }
     }
 
-    /** Refuses the reads whose time has run out. */
+    /** Gives up the reads whose time has run out, and the backlog of a line that has begun to shed. */
     void expire(long nowMillis) {
         for (Line<R> line : lines.values()) {
-            for (Iterator<Waiting<R>> reads = line.waiting.iterator(); reads.hasNext(); ) {
-                Waiting<R> read = reads.next();
-                if (nowMillis > read.untilMillis()) {
-                    reads.remove();
-                    refuse(read);
-                }
-            }
+            line.waiting.shed(nowMillis).forEach(read -> left(read).refuse());
+            line.waiting
+                    .removeAll(read -> nowMillis > read.untilMillis())
+                    .forEach(read -> giveUp(line, left(read), nowMillis));
         }
-        forgetIdleLines();
-    }
-
-    int waitingCount() {
-        return waiting;
+        lines.values().removeIf(line -> line.isIdle(nowMillis));
     }
 
     boolean isIdle() {
-        return waiting == 0 && running == 0;
+        return lines.isEmpty();
     }
 
-    private void refuse(Waiting<R> read) {
-        waiting--;
-        refuse.accept(read.read());
+    /** In trouble, the general path may find another way in the time that is left, or can say which node is missing. */
+    private void giveUp(Line<R> line, R read, long nowMillis) {
+        if (line.isTroubled) {
+            read.decline();
+        } else {
+            line.waiting.noteRefusal(nowMillis);
+            read.refuse();
+        }
     }
 
-    private void forgetIdleLines() {
-        lines.values().removeIf(line -> line.running == 0 && line.waiting.isEmpty());
+    private R left(R read) {
+        waitingBytes -= read.heapBytes();
+        return read;
     }
 }

@@ -46,6 +46,11 @@ public interface Route<S, P> {
     @Nullable
     Basis<P> basisFor(Errand<S, P> first);
 
+    /** Whether a read of this shape may take a thread for long, so that lookups must not wait behind it. */
+    default boolean scans(S shape) {
+        return false;
+    }
+
     /** On each node: the result for all the fresh ranges and all that is stored, if it fits a page. It blocks. */
     @Nullable
     List<ColumnBatch> read(

@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives one {@link Itinerary}. It asks each node once and retries nothing: whatever goes wrong is left to the general path.
- * A node that is only busy is waited for, since asking again would add to its work.
+ * Drives one {@link Itinerary}. It asks each node once. If one is late or fails, the reads take the general path if they may,
+ * and are otherwise turned back, to wait for another trip. A node that is only busy is waited for, since asking again would add to its work.
  */
 final class Trip<S, P> {
     private static final Logger LOG = LoggerFactory.getLogger(Trip.class);
@@ -46,7 +46,7 @@ final class Trip<S, P> {
     /** A node is probed after this long, and given up after as long again if it has shown no sign of life. */
     private static final long PATIENCE_MILLIS = 250;
 
-    /** The same for one that its followers can replace. Among many nodes, some are always this late. */
+    /** The same for one that its followers can replace, if all the reads may go to them. Among many nodes, some are always this late. */
     private static final long SHORT_PATIENCE_MILLIS = 15;
 
     private static final int MAX_STOPS_FOR_SHORT_PATIENCE = 24;
@@ -58,7 +58,9 @@ final class Trip<S, P> {
     private final Route.Basis<P> basis;
     private final long startNanos = System.nanoTime();
     private final Map<Terms, List<Passenger<S, P>>> passengers = new LinkedHashMap<>();
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final List<Passenger<?, ?>> turnedBack = new ArrayList<>(0);
+    private final CompletableFuture<List<Passenger<?, ?>>> ended = new CompletableFuture<>();
+    private final boolean mayDetour;
     private final Itinerary<P> itinerary;
     private final Deadline deadline;
 
@@ -72,12 +74,13 @@ final class Trip<S, P> {
     Trip(NodeContext node, EventExecutor loop, Leaders leaders, Route.Basis<P> basis, List<Passenger<S, P>> reads) {
         this.node = node;
         this.loop = loop;
-        this.first = reads.getFirst().errand();
+        this.first = reads.getFirst().errand;
         this.basis = basis;
+        this.mayDetour = reads.stream().allMatch(read -> read.mayDetour);
         long millis = MAX_MILLIS;
         List<Map<String, List<P>>> stored = new ArrayList<>();
         for (Passenger<S, P> read : reads) {
-            Terms terms = read.errand().terms();
+            Terms terms = read.errand.terms();
             List<Passenger<S, P>> alike = passengers.get(terms);
             if (alike == null) {
                 Map<String, List<P>> byNode = basis.storedFor(terms);
@@ -91,17 +94,17 @@ final class Trip<S, P> {
             }
             alike.add(read);
             // The other half is for the general path.
-            millis = Math.min(millis, read.deadline().remainingMillis() / 2);
+            millis = Math.min(millis, read.deadline.remainingMillis() / 2);
         }
         this.deadline = Deadline.afterMillis(millis);
         this.itinerary = new Itinerary<>(leaders, first.open().schemaVersion(), basis.positions(), stored);
     }
 
-    /** Completes on the loop, once every read has its answer. */
-    CompletableFuture<Void> start() {
+    /** Completes on the loop, with the reads that were turned back. All others have their answer. */
+    CompletableFuture<List<Passenger<?, ?>>> start() {
         Fanout fanout = node.peers().fanout();
         Map<String, Stop<P>> stops = itinerary.stops();
-        if (passengers.isEmpty() || meetsLateNode(fanout.lateNodes())) {
+        if (passengers.isEmpty() || (mayDetour && meetsLateNode(fanout.lateNodes()))) {
             end(Passenger::decline);
             return ended;
         }
@@ -129,7 +132,8 @@ final class Trip<S, P> {
     }
 
     private boolean isReplaceable(String stop) {
-        return basis.hasStandIns()
+        return mayDetour
+                && basis.hasStandIns()
                 && itinerary.stops().size() <= MAX_STOPS_FOR_SHORT_PATIENCE
                 && !Objects.requireNonNull(itinerary.stops().get(stop)).hasStored();
     }
@@ -150,7 +154,7 @@ final class Trip<S, P> {
                 return;
             }
         }
-        Runnable ending = isTaken ? () -> arrive(from) : () -> turnBack(from, failure);
+        Runnable ending = isTaken ? () -> arrive(from) : () -> turnBack(from, answer, failure);
         if (loop.inEventLoop()) {
             ending.run();
         } else {
@@ -158,10 +162,22 @@ final class Trip<S, P> {
         }
     }
 
-    private void turnBack(String from, @Nullable Throwable failure) {
+    private void turnBack(String from, @Nullable Answer answer, @Nullable Throwable failure) {
         LOG.debug("A trip came to nothing on node {}", from, failure);
-        boolean isFull = failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED;
-        end(isFull ? Passenger::refuse : Passenger::decline);
+        ErrorCode code = failure == null
+                ? ErrorCode.NOT_LEADER
+                : TidewaterException.from(failure).code();
+        boolean mayPass = code.isTransient()
+                && (answer == null || answer.schemaVersion() <= first.open().schemaVersion());
+        end(read -> {
+            if (code == ErrorCode.OVERLOADED) {
+                read.refuse();
+            } else if (mayPass && !read.mayDetour) {
+                turnedBack.add(read);
+            } else {
+                read.decline();
+            }
+        });
     }
 
     private void arrive(String lastNode) {
@@ -174,7 +190,7 @@ final class Trip<S, P> {
                 List<ColumnBatch> rows = given == null ? null : basis.complete(cut, given);
                 Optional<Fetched> fetched =
                         rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows, lastNode));
-                alike.forEach(passenger -> passenger.answer().complete(fetched));
+                alike.forEach(passenger -> passenger.answer(fetched));
             }
         } finally {
             end(Passenger::decline);
@@ -221,6 +237,6 @@ final class Trip<S, P> {
         }
         basis.close();
         passengers.values().forEach(alike -> alike.forEach(rest));
-        ended.complete(null);
+        ended.complete(turnedBack);
     }
 }

@@ -31,13 +31,15 @@ public final class TripServer<S, P> implements AutoCloseable {
     /** Coordinators send few trips each and wait for them, so this is reached only if they keep giving up. */
     private static final int MAX_TRIPS = 4_096;
 
+    private record Pool(long tableId, boolean scans) {}
+
     private final Route<S, P> route;
     private final Cluster cluster;
     private final PartitionLogs logs;
     private final int threadCount;
 
     /** By table, since reads may wait for a stage that is behind. */
-    private final Map<Long, Threads> threads = new HashMap<>();
+    private final Map<Pool, Threads> threads = new HashMap<>();
 
     private final Semaphore places = new Semaphore(MAX_TRIPS);
     private boolean closed;
@@ -72,7 +74,7 @@ public final class TripServer<S, P> implements AutoCloseable {
             return CompletableFuture.completedFuture(
                     new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline)));
         }
-        Threads own = threadsOf(order.tableId());
+        Threads own = threadsOf(new Pool(order.tableId(), route.scans(order.shape())));
         if (!places.tryAcquire()) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("A node has too many reads waiting"));
         }
@@ -82,15 +84,15 @@ public final class TripServer<S, P> implements AutoCloseable {
         });
     }
 
-    private synchronized Threads threadsOf(long tableId) {
+    private synchronized Threads threadsOf(Pool pool) {
         if (closed) {
             throw QueryErrors.of(ErrorCode.UNAVAILABLE, "A node is stopping");
         }
-        if (!threads.containsKey(tableId)) {
+        if (!threads.containsKey(pool)) {
             // Those of a table that has gone end by themselves.
-            threads.keySet().retainAll(cluster.state().tables().keySet());
+            threads.keySet().removeIf(old -> !cluster.state().tables().containsKey(old.tableId()));
         }
-        return threads.computeIfAbsent(tableId, _ -> Threads.platform("trip-read", threadCount));
+        return threads.computeIfAbsent(pool, _ -> Threads.platform("trip-read", threadCount));
     }
 
     private List<@Nullable List<ColumnBatch>> readAll(

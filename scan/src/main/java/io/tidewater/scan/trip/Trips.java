@@ -2,6 +2,7 @@ package io.tidewater.scan.trip;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TokenBucket;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -30,15 +31,22 @@ public final class Trips {
 
     private static final int COMPANIES_AT_ONCE = 4;
 
+    /** The reads that wait for one table's trips may take this part of the node's memory. */
+    private static final int MEMORY_DIVISOR = 128;
+
+    /** At up to this many a second, the general path could carry a node's short reads on about a quarter of its CPU. */
+    private static final int DETOURS_PER_CORE_SECOND = 100;
+
     private final NodeContext node;
     private final Cluster cluster;
     private final EventExecutor loop;
     private final LongAdder trips;
-    private final LongAdder refusals;
+    private final LongAdder retries;
 
     // Owned by the loop.
     private final Map<Long, Departures<Passenger<?, ?>>> departures = new HashMap<>();
     private final Map<Long, Leaders> leaders = new HashMap<>();
+    private final TokenBucket detours;
     private boolean expiring;
     private boolean departing;
 
@@ -47,8 +55,10 @@ public final class Trips {
         this.cluster = cluster;
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
         this.trips = node.metrics().counter("trips_total", "Trips that this node has sent for short reads");
-        this.refusals =
-                node.metrics().counter("trip_refusals_total", "Short reads refused because too many waited for a trip");
+        this.retries = node.metrics()
+                .counter("trip_retries_total", "Short reads that a late or failed node made wait for another trip");
+        int perSecond = DETOURS_PER_CORE_SECOND * node.cores();
+        this.detours = new TokenBucket(2.0 * perSecond, perSecond, System.nanoTime());
     }
 
     /**
@@ -56,22 +66,21 @@ public final class Trips {
      * path, and fails only with OVERLOADED. Any thread may call, and what follows must be short.
      */
     public <S, P> CompletableFuture<Optional<Fetched>> send(Errand<S, P> errand, Deadline deadline) {
-        Passenger<S, P> read = new Passenger<>(errand, deadline, new CompletableFuture<>());
+        CompletableFuture<Optional<Fetched>> answer = new CompletableFuture<>();
         Object company = errand.company();
         long tableId = errand.open().tableId();
         loop.execute(() -> {
-            long nowMillis = Deadline.nowMillis();
             departures
-                    .computeIfAbsent(tableId, _ -> new Departures<>(this::refuse))
-                    .add(company, errand.party(), read, nowMillis, nowMillis + deadline.remainingMillis() / 2);
+                    .computeIfAbsent(tableId, _ -> new Departures<>(node.memoryBytes() / MEMORY_DIVISOR))
+                    .add(company, new Passenger<>(errand, deadline, mayDetour(), answer), limits());
             depart(tableId);
         });
-        return read.answer();
+        return answer;
     }
 
-    private void refuse(Passenger<?, ?> read) {
-        refusals.increment();
-        read.refuse();
+    /** Every read takes a token, so half of them are left only while the rate is low. A share of a flood would help nobody. */
+    private boolean mayDetour() {
+        return detours.tryTake(System.nanoTime()) && detours.tokens() >= DETOURS_PER_CORE_SECOND * node.cores();
     }
 
     private void depart(long tableId) {
@@ -83,15 +92,19 @@ public final class Trips {
         Departures.Limits limits = limits();
         for (Departures.Departure<Passenger<?, ?>> next; (next = line.next(limits, Deadline.nowMillis())) != null; ) {
             Departures.Departure<Passenger<?, ?>> departure = next;
-            start(departure.reads().getFirst(), departure.reads()).thenRun(() -> {
-                line.ended(departure);
+            start(departure.reads().getFirst(), departure.reads()).thenAccept(turnedBack -> {
+                line.ended(departure, turnedBack, Deadline.nowMillis());
                 depart(tableId);
+                if (!turnedBack.isEmpty()) {
+                    retries.add(turnedBack.size());
+                    loop.schedule(() -> depart(tableId), Departures.SCOUT_GAP_MILLIS, TimeUnit.MILLISECONDS);
+                }
             });
         }
         departing = false;
         if (line.isIdle()) {
             departures.remove(tableId);
-        } else if (line.waitingCount() > 0) {
+        } else {
             expireSoon();
         }
     }
@@ -105,12 +118,12 @@ public final class Trips {
     }
 
     @SuppressWarnings("unchecked") // A company has one route.
-    private <S, P> CompletableFuture<Void> start(Passenger<S, P> first, List<Passenger<?, ?>> reads) {
+    private <S, P> CompletableFuture<List<Passenger<?, ?>>> start(Passenger<S, P> first, List<Passenger<?, ?>> reads) {
         Route.Basis<P> basis = null;
         try {
             TablePlacement table =
-                    cluster.state().tables().get(first.errand().open().tableId());
-            basis = table == null ? null : first.errand().route().basisFor(first.errand());
+                    cluster.state().tables().get(first.errand.open().tableId());
+            basis = table == null ? null : first.errand.route().basisFor(first.errand);
             if (table != null && basis != null) {
                 trips.increment();
                 return new Trip<>(node, loop, leadersOf(table), basis, (List<Passenger<S, P>>) (List<?>) reads).start();
@@ -122,7 +135,7 @@ public final class Trips {
             }
         }
         reads.forEach(Passenger::decline);
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.

@@ -24,32 +24,41 @@ final class TaskMemory implements AutoCloseable {
 
     /**
      * Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it.
-     * Long tasks may take only two thirds of that, and wait in a line of their own.
+     * Long tasks may take only two thirds of that, and wait in a line of their own. Those of long queries may take two thirds
+     * of theirs in turn, so a dashboard's aggregate does not wait for an analyst's scan.
      *
      * @param aside lends to tasks that have stood still, and so may again
      */
-    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks, SpareMemory aside) {
+    record Pools(MemoryPool node, MemoryPool part, MemoryPool longTasks, MemoryPool longQueries, SpareMemory aside) {
         static Pools of(MemoryPool node) {
             // Requests may take two thirds of a pool, which makes three quarters of what the node's are sure of.
             return new Pools(
                     node,
                     new MemoryPool(node.stepBytes() * 9 / 8),
                     new MemoryPool(node.stepBytes() * 3 / 4),
+                    new MemoryPool(node.stepBytes() / 2),
                     node.newSpare());
         }
     }
 
     private final Pools pools;
+    private final boolean isForLongQuery;
     private final Deadline deadline;
     private final Runnable check;
+    private MemoryPool.@Nullable Reservation ofLongQueries;
     private MemoryPool.@Nullable Reservation ofLongTasks;
     private MemoryPool.@Nullable Reservation ofPart;
     private MemoryPool.@Nullable Reservation ofNode;
     private long heldBytes;
     private boolean isAside;
 
-    /** @param check throws if the task has been given up */
     TaskMemory(Pools pools, Deadline deadline, Runnable check) {
+        this(pools, false, deadline, check);
+    }
+
+    /** @param check throws if the task has been given up */
+    TaskMemory(Pools pools, boolean isForLongQuery, Deadline deadline, Runnable check) {
+        this.isForLongQuery = isForLongQuery;
         this.check = check;
         this.pools = pools;
         this.deadline = deadline;
@@ -62,6 +71,7 @@ final class TaskMemory implements AutoCloseable {
             close();
             if (rows > SHORT_ROWS) {
                 // Those ahead may run for as long as this one may.
+                ofLongQueries = isForLongQuery ? pools.longQueries().forRequest(wanted, deadline, check) : null;
                 ofLongTasks = pools.longTasks().forRequest(wanted, deadline, check);
             }
             Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
@@ -73,7 +83,8 @@ final class TaskMemory implements AutoCloseable {
 
     /** Whether others wait for what it holds. */
     boolean isAwaited() {
-        return (ofLongTasks != null && pools.longTasks().hasWaitingRequests())
+        return (ofLongQueries != null && pools.longQueries().hasWaitingRequests())
+                || (ofLongTasks != null && pools.longTasks().hasWaitingRequests())
                 || (ofNode != null
                         && (pools.part().hasWaitingRequests() || pools.node().hasWaitingRequests()));
     }
@@ -130,6 +141,10 @@ final class TaskMemory implements AutoCloseable {
         if (ofLongTasks != null) {
             ofLongTasks.close();
         }
+        if (ofLongQueries != null) {
+            ofLongQueries.close();
+        }
+        ofLongQueries = null;
         ofLongTasks = null;
         ofPart = null;
         ofNode = null;

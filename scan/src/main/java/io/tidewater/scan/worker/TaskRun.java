@@ -57,6 +57,9 @@ final class TaskRun {
 
     private static final long FEW_BYTES = 64 << 10;
 
+    /** A lookup decodes little but the keys of its pages, and must not wait among long tasks for having met a few more. */
+    private static final int LOOKUP_DISCOUNT = 32;
+
     /**
      * What a node's tasks work with.
      *
@@ -100,7 +103,7 @@ final class TaskRun {
         this.task = task;
         this.job = task.job();
         this.exchange = exchange;
-        this.memory = new TaskMemory(tools.memory(), exchange.deadline(), exchange::check);
+        this.memory = new TaskMemory(tools.memory(), job.isLong(), exchange.deadline(), exchange::check);
         exchange.giveWayWhile(memory::staysInTheWay);
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
@@ -275,7 +278,7 @@ final class TaskRun {
     }
 
     private void awaitMemory(long rows, long largestBytes) {
-        memory.await(rows, largestBytes);
+        memory.await(job.key() == null ? rows : rows / LOOKUP_DISCOUNT, largestBytes);
         exchange.check();
     }
 
@@ -419,7 +422,7 @@ final class TaskRun {
     private void runFragment(Input rows) {
         fragments++;
         Job.Sql sql = Objects.requireNonNull(job.sql());
-        fragmentRows += exchange.addAll(tools.engine().run(sql.over(rows), exchange.deadline()));
+        fragmentRows += exchange.addAll(tools.engine().run(sql.over(rows).asLong(job.isLong()), exchange.deadline()));
         if (sql.enoughRows() > 0 && fragmentRows >= sql.enoughRows()) {
             filter.takeNoMore();
         }

@@ -52,6 +52,21 @@ class TaskMemoryTest {
     }
 
     @Test
+    void longQueriesLeaveRoomForALargeTaskOfAShortOne() {
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        new TaskMemory(pools, true, Deadline.afterMillis(50), () -> {}).await(1_000_000, 0);
+                    }
+                })
+                .hasMessageContaining("retry later");
+        long ofLongQueries = node.reservedBytes();
+
+        new TaskMemory(pools, Deadline.afterMillis(50), () -> {}).await(1_000_000, 0);
+
+        assertThat(node.reservedBytes()).isGreaterThan(ofLongQueries);
+    }
+
+    @Test
     void longTasksLeaveRoomForAShortOne() {
         assertThatThrownBy(() -> {
                     while (true) {

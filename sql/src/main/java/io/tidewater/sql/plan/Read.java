@@ -52,9 +52,12 @@ public sealed interface Read {
 
         /** Whether it asks for given keys, a span of time or any few rows, rather than for all of history. */
         public boolean isNarrow() {
-            return Conditions.namesKeys(conditions, table)
-                    || Conditions.hasStartTime(conditions, table)
-                    || (fragment != null && fragment.work() == Work.LIMIT);
+            return wantsFewRows() || Conditions.hasStartTime(conditions, table);
+        }
+
+        /** Whether it asks for given keys or any few rows, and so passes over most of the files that it meets. */
+        public boolean wantsFewRows() {
+            return Conditions.namesKeys(conditions, table) || (fragment != null && fragment.work() == Work.LIMIT);
         }
     }
 

@@ -1,21 +1,36 @@
 package io.tidewater.sql.run;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.scan.Wait;
+import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
+import io.tidewater.sql.plan.Literals;
+import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.CommandParser;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Makes queries wait their turn on this coordinator, as {@link Lanes} decides. Any thread may call. */
+/**
+ * Makes queries wait their turn on this coordinator, as {@link Lanes} decides. A query's cost is known only once it has a cut and a
+ * plan, which are much of a short one's work. So a statement that was short last time takes its turn before all that, and holds no
+ * thread while it waits. Any thread may call.
+ */
 final class Admission {
     private static final Setting<Integer> SHORT_PLACES = Setting.count(
             "query.short_concurrency",
@@ -24,25 +39,44 @@ final class Admission {
     private static final Setting<Integer> LONG_PLACES = Setting.count(
             "query.long_concurrency",
             0,
-            "Scans of all of a large table that a node coordinates at once; 0 is half its cores, from 2 to 8");
+            "Long queries that a node coordinates at once; 0 is half its cores, from 2 to 8");
     private static final Setting<Integer> QUEUE_LENGTH = Setting.count(
             "query.queue_length", 128, "Short queries, and long ones, that may wait before more are refused");
     private static final Setting<Long> SHORT_MILLIS = Setting.millis(
             "query.short_time",
             "1s",
             "How long a query may keep a place among the short ones while another waits for it");
-    static final List<Setting<?>> SETTINGS = List.of(SHORT_PLACES, LONG_PLACES, QUEUE_LENGTH, SHORT_MILLIS);
+    static final List<Setting<?>> SETTINGS =
+            List.of(SHORT_PLACES, LONG_PLACES, QUEUE_LENGTH, SHORT_MILLIS, ScanCosts.LONG_BYTES);
 
     /** Places also come free by overstaying, which no event announces. */
     private static final long RECHECK_MILLIS = 100;
 
-    private record Ticket(RunningQuery query, CompletableFuture<Boolean> admitted) {}
+    private static final int MAX_SHAPES = 4_096;
+    private static final int MAX_SHAPE_CHARS = 8 << 10;
 
+    /** One query's place, or its wait for one. */
+    private static final class Ticket {
+        /** False if its time ran out, or if the query has ended. */
+        final CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+
+        /** Set once the query has been planned. Until then it may only be waiting, and is not ended for overstaying. */
+        volatile @Nullable RunningQuery running;
+    }
+
+    /** By a statement's text without its literals, the tables that it read if it was short. */
+    private final Cache<String, List<Long>> shortShapes = Caches.ofCount(MAX_SHAPES);
+
+    /** Of the queries that have taken their turn and are still being planned. */
+    private final Map<RunningQuery, Ticket> early = new ConcurrentHashMap<>();
+
+    private final ScanCosts costs;
     private final Lanes<Ticket> lanes;
     private final LongAdder refusals;
     private final Task recheck;
 
     Admission(NodeContext node, Cluster cluster) {
+        costs = new ScanCosts(node.settings(), cluster);
         int shortPlaces = node.settings().get(SHORT_PLACES);
         int longPlaces = node.settings().get(LONG_PLACES);
         Lanes.Limits limits = new Lanes.Limits(
@@ -63,36 +97,73 @@ final class Admission {
         node.metrics().gauge("queries_waiting", "Queries that wait for their turn", this::waitingCount);
     }
 
+    ScanCosts costs() {
+        return costs;
+    }
+
+    /**
+     * Begins a statement, and completes when it may be planned. It never blocks, and what follows must be short.
+     *
+     * @param begin is not called for a statement that is refused at once
+     */
+    CompletableFuture<RunningQuery> enter(QueryRequest request, Access access, Supplier<RunningQuery> begin) {
+        String shape = shapeOf(request);
+        List<Long> tableIds = shape == null ? null : shortShapes.getIfPresent(shape);
+        if (tableIds == null) {
+            return CompletableFuture.completedFuture(begin.get());
+        }
+        Ticket ticket = new Ticket();
+        if (!offerShort(ticket, tableIds, access)) {
+            return CompletableFuture.failedFuture(refusal("Too many short queries are waiting on this node"));
+        }
+        RunningQuery query;
+        try {
+            query = begin.get();
+        } catch (RuntimeException e) {
+            leave(ticket);
+            throw e;
+        }
+        early.put(query, ticket);
+        query.hold(query, _ -> {
+            early.remove(query);
+            leave(ticket);
+        });
+        // One that waits for its cut, as through a failover, uses no CPU.
+        query.beforeLongWait(() -> {
+            if (early.remove(query, ticket)) {
+                leave(ticket);
+            }
+        });
+        query.beginStep(Wait.Cause.TURN);
+        return awaitTurn(query, ticket, false).thenApply(_ -> {
+            query.beginStep(Wait.Cause.OTHER);
+            query.advance(RunningQuery.State.PLANNING);
+            return query;
+        });
+    }
+
     /**
      * Blocks until the query may run. Its place is held until it ends.
      *
      * @return to be run if the query comes to wait for the store
      */
     Runnable admit(RunningQuery query, boolean isLong) {
-        Ticket ticket = new Ticket(query, new CompletableFuture<>());
-        query.advance(RunningQuery.State.QUEUED);
-        if (!offer(ticket, isLong)) {
-            throw refusal("Too many %s queries are waiting on this node".formatted(isLong ? "long" : "short"));
-        }
-        query.hold(ticket, this::leave);
-        decide();
-        if (!ticket.admitted().isDone()) {
-            recheck.wakeAfter(RECHECK_MILLIS);
-            try {
-                // With less time than this, a short query would probably keep all nodes busy and still fail.
-                int leftMillis = query.deadline().remainingMillis();
-                Deadline.afterMillis(isLong ? leftMillis : leftMillis - leftMillis / 4)
-                        .await(ticket.admitted());
-            } catch (TidewaterException e) {
-                throw e.code() == ErrorCode.TIMEOUT
-                        ? refusal("The query's time ran out while it waited for others to end")
-                        : e;
+        List<Long> tableIds = query.tables().stream().map(TableDefinition::id).toList();
+        remember(query.request(), tableIds, isLong);
+        Ticket held = early.remove(query);
+        Ticket ticket = held == null || isLong ? new Ticket() : held;
+        ticket.running = query;
+        if (!ticket.equals(held)) {
+            if (held != null) {
+                leave(held);
             }
+            if (!(isLong ? offerLong(ticket, query.access()) : offerShort(ticket, tableIds, query.access()))) {
+                throw refusal("Too many %s queries are waiting on this node".formatted(isLong ? "long" : "short"));
+            }
+            query.hold(ticket, this::leave);
+            Deadline.awaitWithoutLimit(awaitTurn(query, ticket, isLong));
         }
-        if (!ticket.admitted().resultNow()) {
-            throw query.reasonOr(RunningQuery.cancelled());
-        }
-        query.advance(RunningQuery.State.RUNNING);
+        query.start(isLong);
         return () -> {
             synchronized (this) {
                 lanes.noteFetching(ticket);
@@ -101,19 +172,57 @@ final class Admission {
         };
     }
 
+    /** Null for a statement that is not remembered. One that waits for tokens or new rows must do so without a place. */
+    private static @Nullable String shapeOf(QueryRequest request) {
+        return request.readsFreshly() && request.sql().length() <= MAX_SHAPE_CHARS
+                ? Literals.extract(request.sql(), request.params()).sql()
+                : null;
+    }
+
+    private void remember(QueryRequest request, List<Long> tableIds, boolean isLong) {
+        // An INSERT's refusal must say what became of its rows, which only its own run does.
+        String shape = CommandParser.parse(request.sql()) instanceof Command.Select ? shapeOf(request) : null;
+        if (shape != null && (isLong || tableIds.isEmpty())) {
+            shortShapes.invalidate(shape);
+        } else if (shape != null) {
+            shortShapes.put(shape, tableIds);
+        }
+    }
+
+    private CompletableFuture<Void> awaitTurn(RunningQuery query, Ticket ticket, boolean isLong) {
+        query.advance(RunningQuery.State.QUEUED);
+        decide();
+        if (!ticket.admitted.isDone()) {
+            recheck.wakeAfter(RECHECK_MILLIS);
+            // With less time than this, a short query would probably keep all nodes busy and still fail.
+            int leftMillis = query.deadline().remainingMillis();
+            ticket.admitted.completeOnTimeout(
+                    false, isLong ? leftMillis : leftMillis - leftMillis / 4, TimeUnit.MILLISECONDS);
+        }
+        return ticket.admitted.handle((isAdmitted, shed) -> {
+            if (shed == null && isAdmitted) {
+                return null;
+            }
+            if (query.failure() == null) {
+                query.end(
+                        shed == null
+                                ? refusal("The query's time ran out while it waited for others to end")
+                                : TidewaterException.from(shed));
+            }
+            throw query.reasonOr(RunningQuery.cancelled());
+        });
+    }
+
     private synchronized void resize(Lanes.Limits limits) {
         lanes.resize(limits);
     }
 
-    private synchronized boolean offer(Ticket ticket, boolean isLong) {
-        return isLong
-                ? lanes.offerLong(ticket)
-                : lanes.offerShort(
-                        ticket,
-                        ticket.query().tables().stream()
-                                .map(TableDefinition::id)
-                                .toList(),
-                        Deadline.nowMillis());
+    private synchronized boolean offerShort(Ticket ticket, List<Long> tableIds, Access access) {
+        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), Deadline.nowMillis());
+    }
+
+    private synchronized boolean offerLong(Ticket ticket, Access access) {
+        return lanes.offerLong(ticket, access.principal());
     }
 
     private synchronized int waitingCount() {
@@ -124,18 +233,28 @@ final class Admission {
         synchronized (this) {
             lanes.remove(ticket, Deadline.nowMillis());
         }
-        ticket.admitted().complete(false);
+        ticket.admitted.complete(false);
         decide();
     }
 
     private void decide() {
         Lanes.Decisions<Ticket> decisions;
         synchronized (this) {
-            decisions = lanes.decide(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            decisions = lanes.decide(Deadline.nowMillis());
         }
-        decisions.started().forEach(ticket -> ticket.admitted().complete(true));
+        decisions.started().forEach(ticket -> ticket.admitted.complete(true));
+        for (Ticket ticket : decisions.shed()) {
+            ticket.admitted.completeExceptionally(refusal("Too many short queries are waiting on this node"));
+        }
         for (Ticket ticket : decisions.evicted()) {
-            ticket.query().end(refusal("The query ran long while this node was full of others that did"));
+            RunningQuery query = ticket.running;
+            if (query == null) {
+                early.values().remove(ticket);
+            } else {
+                // Ending it may wait for DuckDB, and this may be a network thread.
+                Thread.startVirtualThread(
+                        () -> query.end(refusal("The query ran long while this node was full of others that did")));
+            }
         }
     }
 

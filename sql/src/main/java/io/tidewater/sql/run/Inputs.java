@@ -52,6 +52,7 @@ final class Inputs {
     private final Pruning pruning;
     private final Map<String, Input> broadcast = new HashMap<>();
     private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
+    private final Map<Read, Pruning.Result> knownFilters = new ConcurrentHashMap<>();
     private volatile Runnable onFetching = () -> {};
 
     Inputs(
@@ -134,7 +135,32 @@ final class Inputs {
     }
 
     Pruning.Result filters(Read read) {
-        return pruning.filters(read.conditions());
+        Pruning.Result known = knownFilters.get(read);
+        if (known == null) {
+            known = pruning.filters(read.conditions());
+            knownFilters.put(read, known);
+        }
+        return known;
+    }
+
+    /** Whether the plan scans all of a large table, or a span of time that has many bytes. */
+    boolean makeLong(Plan plan, ScanCosts costs) {
+        return plan.reads().stream().anyMatch(read -> read instanceof Read.Scan scan && isLong(scan, costs));
+    }
+
+    private boolean isLong(Read.Scan scan, ScanCosts costs) {
+        long tableId = scan.table().id();
+        if (!scan.isNarrow()) {
+            return !snapshot.isSmall(tableId);
+        }
+        return !scan.wantsFewRows()
+                && snapshot.only(tableId) == null
+                && new TableSizes(readers.catalog())
+                        .exceeds(
+                                costs.shortRows(scan),
+                                snapshot.cut(tableId),
+                                filters(scan).filters(),
+                                query.deadline());
     }
 
     /** Filters that pass just the rows that meet the conditions, if there are such. */
@@ -230,7 +256,7 @@ final class Inputs {
         broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
         long tableId = scan.table().id();
         ScanRequest request = requests.scan(scan, pruned, joined, snapshot.cut(tableId), snapshot.only(tableId));
-        Scans.Result result = readers.scans().scan(request, query.deadline());
+        Scans.Result result = readers.scans().scan(request.asLong(query.isLong()), query.deadline());
         result.whenFetching(onFetching);
         return result;
     }

@@ -1,22 +1,22 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.trip.Backlog;
+import io.tidewater.scan.ReadQueue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /**
  * Decides which queries run. Those that look short have a lane of their own, so long ones never keep them waiting. One
  * that turns out not to be short gives up its place as soon as another needs it, and runs on among a bounded few. Tables
- * share the short places evenly, and each has a few in reserve, so trouble with one is not felt by the others.
+ * share the short places evenly, and each has a few in reserve, so trouble with one is not felt by the others. Callers share the
+ * long places in the same way.
  *
  * <p>It reads no clock and takes no lock.
  */
@@ -49,19 +49,22 @@ final class Lanes<Q> {
         }
     }
 
-    /** {@code evicted} overstayed in the short lane when too many others had done so, and must end. */
-    record Decisions<Q>(List<Q> started, List<Q> evicted) {}
+    /**
+     * What becomes of some queries.
+     *
+     * @param evicted overstayed in the short lane when too many others had done so, and must end
+     * @param shed waited in a queue that is overloaded, and must be refused
+     */
+    record Decisions<Q>(List<Q> started, List<Q> evicted, List<Q> shed) {}
 
     /** The short queries that read the same tables. */
     private final class Party {
         final Object tables;
-        /** With the time at which each came. */
-        final SequencedMap<Q, Long> waiting = new LinkedHashMap<>();
-
-        final Backlog order = new Backlog();
+        final ReadQueue<Q> waiting;
         int running;
 
-        Party(Object tables) {
+        Party(Object tables, long nowMillis) {
+            this.waiting = new ReadQueue<>(nowMillis);
             this.tables = tables;
         }
     }
@@ -78,10 +81,12 @@ final class Lanes<Q> {
     private final Map<Q, Party> partyOf = new HashMap<>();
 
     private final SequencedMap<Q, Long> shortSinceMillis = new LinkedHashMap<>();
-    private final Set<Q> runningLong = new HashSet<>();
     private final Set<Q> overstayed = new HashSet<>();
     private final Set<Q> fetching = new HashSet<>();
-    private final SequencedSet<Q> waitingLong = new LinkedHashSet<>();
+
+    // Each with its caller.
+    private final Map<Q, Object> runningLong = new HashMap<>();
+    private final SequencedMap<Q, Object> waitingLong = new LinkedHashMap<>();
 
     Lanes(Limits limits) {
         this.limits = limits;
@@ -92,22 +97,36 @@ final class Lanes<Q> {
         limits = others;
     }
 
-    /** False if the queue is full. */
-    boolean offerLong(Q query) {
-        return waitingLong.size() < limits.queueLength() && waitingLong.add(query);
+    /** False if the queue is full. One that others have filled still takes a few of this caller's. */
+    boolean offerLong(Q query, Object caller) {
+        boolean hasRoom = hasRoom(waitingLong.size(), Collections.frequency(waitingLong.values(), caller));
+        if (hasRoom) {
+            waitingLong.put(query, caller);
+        }
+        return hasRoom;
     }
 
-    /** False if the queue is full. One that others have filled still takes a few for these tables. */
+    /** False if the queue is full or overloaded. One that others have filled still takes a few for these tables. */
     boolean offerShort(Q query, Object tables, long nowMillis) {
         Party party = parties.get(tables);
-        boolean few = party == null || party.waiting.size() < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
-        if (waitingShort() >= limits.queueLength() * (few ? 2L : 1L)) {
+        if (!hasRoom(waitingShort(), party == null ? 0 : party.waiting.size())) {
+            if (party != null) {
+                party.waiting.noteRefusal(nowMillis);
+            }
             return false;
         }
-        party = parties.computeIfAbsent(tables, Party::new);
+        party = parties.computeIfAbsent(tables, _ -> new Party(tables, nowMillis));
+        if (!party.waiting.admits(nowMillis)) {
+            return false;
+        }
         partyOf.put(query, party);
-        party.waiting.put(query, nowMillis);
+        party.waiting.add(query, nowMillis);
         return true;
+    }
+
+    private boolean hasRoom(int waiting, int ownWaiting) {
+        boolean few = ownWaiting < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
+        return waiting < limits.queueLength() * (few ? 2L : 1L);
     }
 
     /** A short query that waits for the store gives up its place, unless as many as may queue have done so. */
@@ -124,7 +143,10 @@ final class Lanes<Q> {
             evictions = Math.min(evictions + 1, limits.shortPlaces());
         }
         leaveShortLane(query);
-        List.of(runningLong, overstayed, fetching, waitingLong).forEach(set -> set.remove(query));
+        overstayed.remove(query);
+        fetching.remove(query);
+        runningLong.remove(query);
+        waitingLong.remove(query);
     }
 
     int waitingCount() {
@@ -132,7 +154,9 @@ final class Lanes<Q> {
     }
 
     Decisions<Q> decide(long nowMillis) {
-        Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>());
+        Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        parties.values().forEach(party -> decisions.shed().addAll(party.waiting.shed(nowMillis)));
+        decisions.shed().forEach(partyOf::remove);
         while (waitingShort() > 0) {
             Party party = parties.values().stream()
                     .filter(some -> !some.waiting.isEmpty())
@@ -141,19 +165,29 @@ final class Lanes<Q> {
             if (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted())) {
                 break;
             }
-            boolean newest = party.order.takesNewest(
-                    nowMillis - party.waiting.firstEntry().getValue());
-            Q query = (newest ? party.waiting.pollLastEntry() : party.waiting.pollFirstEntry()).getKey();
+            Q query = party.waiting.take(nowMillis);
             party.running++;
             parties.putLast(party.tables, party);
             shortSinceMillis.put(query, nowMillis);
             decisions.started().add(query);
         }
-        while (!waitingLong.isEmpty() && runningLong.size() < limits.longPlaces()) {
-            runningLong.add(waitingLong.getFirst());
-            decisions.started().add(waitingLong.removeFirst());
-        }
+        startLong(decisions.started());
         return decisions;
+    }
+
+    /** The caller with the fewest running goes first. One with none need not wait for others' scans to end. */
+    private void startLong(List<Q> started) {
+        while (!waitingLong.isEmpty() && runningLong.size() < 2L * limits.longPlaces()) {
+            Map.Entry<Q, Object> next = Collections.min(
+                    waitingLong.entrySet(),
+                    Comparator.comparingInt(some -> Collections.frequency(runningLong.values(), some.getValue())));
+            if (runningLong.size() >= limits.longPlaces() && runningLong.containsValue(next.getValue())) {
+                return;
+            }
+            runningLong.put(next.getKey(), next.getValue());
+            started.add(next.getKey());
+            waitingLong.remove(next.getKey());
+        }
     }
 
     private int waitingShort() {

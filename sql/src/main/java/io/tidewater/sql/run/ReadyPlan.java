@@ -49,7 +49,7 @@ final class ReadyPlan {
         return plan.reads().getFirst();
     }
 
-    /** A trip that ends on the general path is wasted, so after each such the next is tried twice as late. */
+    /** A trip that ends on the general path is wasted, so after each such the next is tried twice as late, until one is not. */
     boolean isWorthATrip() {
         return toSkip.get() <= 0 || toSkip.getAndDecrement() <= 0;
     }
@@ -60,5 +60,6 @@ final class ReadyPlan {
 
     void noteAnswered() {
         wastedInARow.set(0);
+        toSkip.set(0);
     }
 }

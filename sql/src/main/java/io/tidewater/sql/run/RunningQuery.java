@@ -48,6 +48,8 @@ final class RunningQuery {
     private final Map<Object, Object> doneOnce = new HashMap<>();
 
     private @Nullable Semaphore pauses;
+    private @Nullable Runnable beforeLongWait;
+    private volatile boolean isLong;
     private Wait.Cause step = Wait.Cause.OTHER;
     private long stepStartMicros;
     private Wait longest = Wait.NONE;
@@ -150,6 +152,17 @@ final class RunningQuery {
         state = hasEnded() ? state : next;
     }
 
+    /** It has its turn, in this lane. */
+    void start(boolean inLongLane) {
+        isLong = inLongLane;
+        advance(State.RUNNING);
+    }
+
+    /** Whether its work yields to that of others. */
+    boolean isLong() {
+        return isLong;
+    }
+
     /** Releases something when the statement ends, the newest first. If it has been ended, this does so now, and fails. */
     <T> T hold(T resource, Consumer<T> release) {
         synchronized (this) {
@@ -171,6 +184,11 @@ final class RunningQuery {
     /** From now on {@link #pauseFor} may unwind it, while one of these places is free. */
     void allowPauses(Semaphore places) {
         pauses = places;
+    }
+
+    /** The action runs if {@link #pauseFor} takes more than a moment, whether or not the statement is unwound. */
+    void beforeLongWait(Runnable action) {
+        beforeLongWait = action;
     }
 
     /** False if it would have to keep its thread for want of a place. */
@@ -195,14 +213,20 @@ final class RunningQuery {
      */
     void pauseFor(CompletableFuture<?> future) {
         Semaphore places = pauses;
-        if (places == null || future.isDone() || deadline.hasPassed()) {
+        Runnable action = beforeLongWait;
+        if ((places == null && action == null) || future.isDone() || deadline.hasPassed()) {
             return;
         }
         CompletableFuture<Boolean> over = hold(future.handle((_, _) -> true), wait -> wait.complete(true));
         if (over.copy()
-                        .completeOnTimeout(false, PAUSE_AFTER_MILLIS, TimeUnit.MILLISECONDS)
-                        .join()
-                || !places.tryAcquire()) {
+                .completeOnTimeout(false, PAUSE_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+            return;
+        }
+        if (action != null) {
+            action.run();
+        }
+        if (places == null || !places.tryAcquire()) {
             return;
         }
         throw new Paused(over.completeOnTimeout(true, deadline.remainingMillis(), TimeUnit.MILLISECONDS)

@@ -5,10 +5,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Estimates how many rows a table has. The figure guides plans and admission, and never decides an answer. */
@@ -26,20 +29,45 @@ final class TableSizes {
 
     /** {@link #HUGE} if it has many files, or if the store does not say quickly. */
     long estimateRows(Cut cut, Deadline deadline) {
+        return measure(cut, List.of(), deadline, HUGE, (files, hotRows) -> {
+            LongSummaryStatistics rows =
+                    files.limit(MAX_FILES).mapToLong(DataFile::rowCount).summaryStatistics();
+            return rows.getCount() == MAX_FILES ? HUGE : rows.getSum() + hotRows;
+        });
+    }
+
+    /** Whether the hot rows and the files that the filters leave have more rows than this. False if the store does not say quickly. */
+    boolean exceeds(long maxRows, Cut cut, List<ColumnFilter> filters, Deadline deadline) {
+        if (catalog.isStoreDown() || catalog.knownBoundary(cut.tableId()) == null) {
+            return false;
+        }
+        return measure(cut, filters, deadline, false, (files, hotRows) -> {
+            long rows = hotRows;
+            for (Iterator<DataFile> more = files.iterator(); rows <= maxRows && more.hasNext(); ) {
+                rows += more.next().rowCount();
+            }
+            return rows > maxRows;
+        });
+    }
+
+    private <T> T measure(
+            Cut cut,
+            List<ColumnFilter> filters,
+            Deadline deadline,
+            T unknown,
+            BiFunction<Stream<DataFile>, Long, T> ofFilesAndHotRows) {
         Deadline soon = deadline.atMostMillis(PATIENCE_MILLIS);
         var pinned = catalog.pin(cut.tableId(), soon);
         try {
             TableVersion version = soon.await(pinned);
-            try (Stream<DataFile> files = version.files(List.of(), null, soon)) {
-                LongSummaryStatistics rows =
-                        files.limit(MAX_FILES).mapToLong(DataFile::rowCount).summaryStatistics();
-                return rows.getCount() == MAX_FILES ? HUGE : rows.getSum() + hotRows(version.boundary(), cut);
+            try (Stream<DataFile> files = version.files(filters, null, soon)) {
+                return ofFilesAndHotRows.apply(files, hotRows(version.boundary(), cut));
             }
         } catch (TidewaterException e) {
             if (!e.code().isTransient()) {
                 throw e;
             }
-            return HUGE;
+            return unknown;
         } finally {
             pinned.thenAccept(TableVersion::close);
         }

@@ -45,6 +45,7 @@ public final class TripReads implements ShortReads {
     private final Trips trips;
     private final LongAdder answered;
     private final LongAdder wasted;
+    private final LongAdder refusals;
 
     public TripReads(Metrics metrics, Coordinator coordinator, Readers readers, ScanRoute scans, Trips trips) {
         this.log = coordinator.log();
@@ -55,6 +56,7 @@ public final class TripReads implements ShortReads {
         answered = metrics.counter("trip_reads_total", "Statements that were answered by one trip to the leaders");
         wasted = metrics.counter(
                 "trip_reads_declined_total", "Statements that took the general path after waiting for a trip");
+        refusals = metrics.counter("trip_refusals_total", "Short reads refused because too many waited for a trip");
     }
 
     @Override
@@ -88,7 +90,12 @@ public final class TripReads implements ShortReads {
         if (steps == null || errand == null) {
             return DECLINED;
         }
-        return trips.send(errand, Deadline.afterMillis(request.timeoutMillis())).thenApply(fetched -> {
+        CompletableFuture<Optional<Fetched>> sent = trips.send(errand, Deadline.afterMillis(request.timeoutMillis()));
+        sent.exceptionally(_ -> {
+            refusals.increment();
+            return Optional.empty();
+        });
+        return sent.thenApply(fetched -> {
             QueryPage page = fetched.map(rows -> finish(ready, steps, rows, request.after()))
                     .orElse(null);
             if (page == null) {

@@ -23,7 +23,7 @@ class LanesTest {
         assertThat(start("long 1", true, 0)).containsExactly("long 1");
         assertThat(start("long 2", true, 0)).isEmpty();
         assertThat(start("long 3", true, 0)).isEmpty();
-        assertThat(lanes.offerLong("long 4")).isFalse();
+        assertThat(lanes.offerLong("long 4", "ann")).isFalse();
 
         assertThat(start("short", false, 0)).containsExactly("short");
 
@@ -32,11 +32,48 @@ class LanesTest {
     }
 
     @Test
+    void callersShareTheLongPlacesHoweverManyQueriesEachSends() {
+        lanes.resize(new Lanes.Limits(1, 2, 4, 1_000, true));
+        IntStream.range(0, 6).forEach(query -> start("ann " + query, true, 0));
+        assertThat(lanes.offerLong("ann 6", "ann")).isFalse();
+
+        assertThat(lanes.offerLong("bob 0", "bob")).isTrue();
+        assertThat(lanes.decide(0).started()).containsExactly("bob 0");
+        assertThat(lanes.offerLong("bob 1", "bob")).isTrue();
+        lanes.remove("ann 0", 0);
+        assertThat(lanes.decide(0).started()).isEmpty();
+        lanes.remove("bob 0", 0);
+        assertThat(lanes.decide(0).started()).containsExactly("bob 1");
+        lanes.remove("ann 1", 0);
+        assertThat(lanes.decide(0).started()).containsExactly("ann 2");
+    }
+
+    @Test
+    void aLastingOverloadOfOneTableIsRefusedLongBeforeTheQueueIsFull() {
+        Lanes<Integer> busy = new Lanes<>(new Lanes.Limits(1, 1, 10_000, 1_000, true));
+        List<Integer> running = List.of();
+        int refused = 0;
+        for (int millis = 0; millis < 5_000; millis += 10) {
+            for (int query = millis; query < millis + 3; query++) {
+                refused += busy.offerShort(query, "t", millis) ? 0 : 1;
+            }
+            for (int query : running) {
+                busy.remove(query, millis);
+            }
+            running = busy.decide(millis).started();
+        }
+
+        assertThat(refused).isGreaterThan(300);
+        assertThat(busy.waitingCount()).isLessThan(30);
+        assertThat(busy.offerShort(-1, "other table", 5_000)).isTrue();
+    }
+
+    @Test
     void aQueryThatOnlyLookedShortMakesWayAndRunsOn() {
         start("slow", false, 0);
         assertThat(start("quick", false, 999)).isEmpty();
 
-        assertThat(lanes.decide(1_000)).isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of()));
+        assertThat(lanes.decide(1_000)).isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of(), List.of()));
     }
 
     @Test
@@ -45,7 +82,8 @@ class LanesTest {
         start("slow 2", false, 1_000);
         lanes.offerShort("quick", "t", 0);
 
-        assertThat(lanes.decide(2_000)).isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of("slow 2")));
+        assertThat(lanes.decide(2_000))
+                .isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of("slow 2"), List.of()));
     }
 
     @Test
@@ -65,7 +103,7 @@ class LanesTest {
         start("slow 2", false, 1_000);
         lanes.offerShort("next", "t", 2_000);
 
-        assertThat(lanes.decide(9_000)).isEqualTo(new Lanes.Decisions<>(List.of(), List.of()));
+        assertThat(lanes.decide(9_000)).isEqualTo(new Lanes.Decisions<>(List.of(), List.of(), List.of()));
     }
 
     @Test
@@ -73,7 +111,7 @@ class LanesTest {
         lanes.resize(new Lanes.Limits(1, 1, 10, 60_000, true));
         List.of("0", "1", "2", "3", "4", "5", "6").forEach(query -> start(query, false, 0));
         List<String> order = new ArrayList<>(List.of("0"));
-        for (long nowMillis : List.of(999L, 1_000L, 1_000L, 1_000L, 1_000L)) {
+        for (long nowMillis : List.of(199L, 200L, 200L, 200L, 200L)) {
             lanes.remove(order.getLast(), 0);
             order.addAll(lanes.decide(nowMillis).started());
         }
@@ -117,7 +155,7 @@ class LanesTest {
     }
 
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t", nowMillis))
+        assertThat(isLong ? lanes.offerLong(query, "ann") : lanes.offerShort(query, "t", nowMillis))
                 .isTrue();
         return lanes.decide(nowMillis).started();
     }

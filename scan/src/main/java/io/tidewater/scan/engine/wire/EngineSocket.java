@@ -74,6 +74,7 @@ public final class EngineSocket implements Closeable {
             writeRanges(ranges.positions());
         });
         out.writeBoolean(request.readsFiles());
+        out.writeBoolean(request.isLong());
         out.flush();
     }
 
@@ -85,6 +86,7 @@ public final class EngineSocket implements Closeable {
                 readList(() -> new Request.Relation(readText(), readText(), in.readInt())),
                 readList(() -> new Request.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
                 readList(() -> new Request.Ranges(in.readLong(), readRanges())),
+                in.readBoolean(),
                 in.readBoolean());
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param describes whether only its types are wanted
  * @param readsFiles whether its relations name files, which will not come again
+ * @param isLong whether it runs at a low priority
  */
 public record Request(
         boolean describes,
@@ -18,7 +19,8 @@ public record Request(
         List<Relation> relations,
         List<Source> sources,
         List<Ranges> ranges,
-        boolean readsFiles) {
+        boolean readsFiles,
+        boolean isLong) {
     /** The SQL function {@code (slot)} that scans a source. */
     public static final String ROWS_FUNCTION = "tidewater_rows";
 
@@ -26,7 +28,7 @@ public record Request(
     public static final String RANGES_FUNCTION = "tidewater_in_ranges";
 
     public Request withSql(String other) {
-        return new Request(describes, other, parameters, relations, sources, ranges, readsFiles);
+        return new Request(describes, other, parameters, relations, sources, ranges, readsFiles, isLong);
     }
 
     /**
