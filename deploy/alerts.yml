@@ -27,6 +27,16 @@ groups:
         for: 2m
         annotations:
           summary: Writes are being refused. The cause label says which budget is full.
+      - alert: TidewaterSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidewater_write_seconds_bucket{level="replicated"}[1m]))) > 0.1
+        for: 5m
+        annotations:
+          summary: One write in a hundred takes over 100 ms. Compare the nodes' log_sync_seconds.
+      - alert: TidewaterStageBehind
+        expr: tidewater_stage_lag_seconds > 60
+        for: 2m
+        annotations:
+          summary: A stage is over a minute behind. system.watermarks names the partitions and the reason.
       - alert: TidewaterCompactionBehind
         expr: deriv(tidewater_lake_compaction_debt_bytes[30m]) > 0 and tidewater_lake_compaction_debt_bytes > 10e9
         for: 30m

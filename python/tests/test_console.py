@@ -1,6 +1,7 @@
 """The console, in a real browser."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -12,7 +13,7 @@ from selenium.webdriver.support.ui import Select, WebDriverWait
 
 # The pixels, as fractions of the chart's width and height, that have the first series' colour.
 FIRST_SERIES_PIXELS = """
-    const canvas = document.querySelector("#chart canvas");
+    const canvas = document.querySelector(`#${arguments[0]} canvas`);
     const { data, width } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
     const found = [];
     for (let at = 0; at < data.length; at += 4) {
@@ -126,6 +127,40 @@ def test_stages_nodes_and_a_token_are_shown(browser, client, table):
     wait_for_text(browser, "token-progress", "damaged")
     last_two = client.query("SELECT sql FROM system.queries ORDER BY started_at DESC LIMIT 2").to_dicts()
     assert last_two[1]["sql"].startswith("CREATE MATERIALIZED VIEW")
+
+
+def test_the_last_hour_shows_an_outage_s_lag_and_the_writes_latency(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 1)")
+    producer = client.producer(table)
+
+    def hour_has_both(_) -> bool:
+        producer.write([{"id": 1}])
+        hour = urllib3.request("POST", f"{cluster.urls[2]}/console/data/trends", json={}).json()
+        return max(hour["lag"].get("durable", [0])[:2]) > 3e6 and max(hour["latency"]["write"][:2]) > 0
+
+    cluster.set_store_faults(down=True)
+    try:
+        WebDriverWait(browser, 90).until(hour_has_both)
+    finally:
+        cluster.set_store_faults()
+    browser.refresh()
+
+    wait_for_text(browser, "latency", "short read")
+    assert min(y for _, y in browser.execute_script(FIRST_SERIES_PIXELS, "lag")) < 0.4
+    assert browser.execute_script(FIRST_SERIES_PIXELS, "latency")
+
+
+def test_a_running_statement_of_another_node_is_listed_as_text_and_can_be_cancelled(browser, cluster):
+    sql = 'SELECT count(*) AS "<img src=x>" FROM range(100000000000) AS t(i) WHERE hash(i) = 7'
+    with ThreadPoolExecutor() as threads:
+        body = {"sql": sql, "timeout_ms": 60_000}
+        answer = threads.submit(urllib3.request, "POST", f"{cluster.urls[1]}/v1/sql", json=body, timeout=90)
+        wait_for_text(browser, "queries", "<img src=x>")
+        browser.execute_script('document.querySelector("#queries button").click()')
+
+        assert "cancelled" in answer.result().json()["error"]["message"]
+    wait_for_text(browser, "queries", "cancelled")
+    assert not browser.find_elements(By.CSS_SELECTOR, "#queries img, #queries button")
 
 
 def test_results_keep_their_digits_and_stay_text(browser):
@@ -293,7 +328,7 @@ def test_runs_of_readings_narrower_than_a_pixel_are_drawn(browser):
         FROM range(2) AS t(day), range(3) AS u(i) ORDER BY 1""",
     )
 
-    corners = {(x > 0.5, y > 0.4) for x, y in browser.execute_script(FIRST_SERIES_PIXELS)}
+    corners = {(x > 0.5, y > 0.4) for x, y in browser.execute_script(FIRST_SERIES_PIXELS, "chart")}
     assert len(corners) == 4
 
 
@@ -306,7 +341,7 @@ def test_a_repeated_time_changes_no_line_and_both_its_readings_are_drawn(browser
     )
 
     assert legend(browser) == ["wh", "volts"]
-    assert min(y for _, y in browser.execute_script(FIRST_SERIES_PIXELS)) < 0.3
+    assert min(y for _, y in browser.execute_script(FIRST_SERIES_PIXELS, "chart")) < 0.3
     assert "no place" not in text_of(browser, "chart")
 
 

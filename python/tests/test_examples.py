@@ -85,7 +85,8 @@ def test_the_dashboard_example(run, cluster):
 def test_the_example_alerts_use_metrics_that_exist(run, cluster):
     served = run("curl", "-sS", f"{cluster.urls[0]}/metrics")
 
-    used = set(re.findall(r"tidewater_\w+", (ROOT / "deploy/alerts.yml").read_text()))
+    alerts = (ROOT / "deploy/alerts.yml").read_text()
+    used = {name.removesuffix("_bucket") for name in re.findall(r"tidewater_\w+", alerts)}
 
     assert used and all(f"# TYPE {name} " in served for name in used)
 

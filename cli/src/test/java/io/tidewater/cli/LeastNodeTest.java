@@ -212,7 +212,7 @@ class LeastNodeTest {
 
     private boolean holdsNothing(String node) {
         List<String> metrics = send(request(node, "/metrics")).body().lines().toList();
-        return BUDGETS.stream().allMatch(name -> metrics.contains("tidewater_" + name + " 0"))
+        return BUDGETS.stream().allMatch(name -> metrics.contains("tidewater_" + name + " 0.0"))
                 && isEmpty(cluster.processes().stateOf(node).resolve("engine/spools"));
     }
 

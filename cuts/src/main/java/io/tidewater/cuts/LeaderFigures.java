@@ -154,7 +154,7 @@ final class LeaderFigures {
         });
     }
 
-    private CompletableFuture<StageProtocol.Figures> read(TableDefinition table, long changeCount, Executor executor) {
+    CompletableFuture<StageProtocol.Figures> read(TableDefinition table, long changeCount, Executor executor) {
         TableState state = stateOf(table);
         int[] confirmedEpochs = state.confirmedEpochs;
         Map<Stage, DerivedStages.Progress> read = new HashMap<>();

@@ -74,6 +74,7 @@ public final class Stages implements Cuts {
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources, node.background(), timer);
+        new LagGauges(node, cluster, figures, timer);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
 
         node.metrics()

@@ -71,6 +71,7 @@ public final class LogPart implements AutoCloseable {
                 context.settings().get(LogSettings.MIN_LINGER_MICROS),
                 context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);
+        disk.onSync(context.metrics().latency("log_sync_seconds", "Syncs of the write-ahead log")::recordNanos);
         Limits limits = LogSettings.limits(context, disk.availableBytes());
         NodeSurroundings world = new NodeSurroundings(context.peers(), cluster, durableTables, storeKnownDown, thread);
         LogNode node = new LogNode(

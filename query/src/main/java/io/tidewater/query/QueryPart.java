@@ -101,6 +101,10 @@ public final class QueryPart implements AutoCloseable {
         return coordinator;
     }
 
+    public SystemTable queries() {
+        return coordinator.queries();
+    }
+
     public ShortReads shortReads() {
         return shortReads;
     }

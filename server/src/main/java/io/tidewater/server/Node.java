@@ -26,6 +26,7 @@ import io.tidewater.server.api.WriteEndpoints;
 import io.tidewater.server.auth.Gatekeeper;
 import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.binary.NativeEndpoints;
+import io.tidewater.server.console.ConsoleActivity;
 import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.http.HttpRoutes;
@@ -35,6 +36,7 @@ import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.MachineLoad;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.observe.Pressure;
+import io.tidewater.server.observe.Trends;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.service.Stalls;
@@ -236,6 +238,7 @@ public final class Node implements AutoCloseable {
         operators = new OperatorEndpoints(self, control, context.metrics(), routes);
         new KeyEndpoints(services, gatekeeper, keys, routes);
         new ConsoleOverview(services, systemTables, routes);
+        new ConsoleActivity(new Trends(context, cluster, timer), query.queries(), routes);
         ConsolePages.addTo(routes);
 
         own(new PostgresServer(context, own.postgresAddress(), services, gatekeeper, security::servingTls));

@@ -400,7 +400,9 @@ class HttpApiTest {
         assertThat(rows(2, Map.of("sql", "SELECT count(*) FROM system.files WHERE table_name = '" + table + "'")))
                 .isEqualTo("[[1]]");
         assertThat(cluster.send(cluster.request(0, "/metrics")).text())
-                .contains("# TYPE tidewater_log_rows_total counter", "tidewater_log_headroom_seconds ");
+                .contains("# TYPE tidewater_log_rows_total counter", "tidewater_log_headroom_seconds ")
+                .contains("# TYPE tidewater_write_seconds histogram", "tidewater_stage_lag_seconds{stage=\"view\"} ")
+                .containsPattern("tidewater_log_sync_seconds_bucket\\{le=\"100.0\"} [1-9]");
         assertThat(cluster.post(0, "/v1/cluster/discard-logs", Map.of())
                         .error(400, "INVALID_REQUEST")
                         .get("message")

@@ -6,6 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
@@ -60,6 +61,7 @@ public final class Committer implements AutoCloseable {
     private final Trouble finding;
     private final LongAdder commits;
     private final LongAdder commitMillis;
+    private final Latency commitTimes;
     private final long periodMillis;
     private volatile TableDefinition table;
     private volatile long tricklesUntilMillis = Long.MIN_VALUE;
@@ -85,6 +87,7 @@ public final class Committer implements AutoCloseable {
         this.onCommit = onCommit;
         this.commits = node.metrics().counter("lake_commits_total", "Rounds of group commit on this node");
         this.commitMillis = node.metrics().counter("lake_commit_milliseconds_total", "Time spent in those rounds");
+        this.commitTimes = node.metrics().latency("lake_commit_seconds", "How long each of those rounds took");
         this.finding = node.background().trouble("Finding uploads", table.id());
         this.task = node.background().task("Committing", table.id(), threads, this::step);
         // The first round reads the pointer, and so learns what the last committer did.
@@ -176,7 +179,9 @@ public final class Committer implements AutoCloseable {
             TableWriter.Result result = writer.commit(
                     table, batch.stream().map(Request::change).toList(), Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
-            commitMillis.add(Threads.nowMillis() - startMillis);
+            long tookMillis = Threads.nowMillis() - startMillis;
+            commitMillis.add(tookMillis);
+            commitTimes.recordNanos(tookMillis * 1_000_000);
             onCommit.accept(result);
             noteAbsent(result, batch);
             for (int index = 0; index < batch.size(); index++) {

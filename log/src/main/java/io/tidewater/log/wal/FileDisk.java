@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
     private final LongAdder unsyncedBytes = new LongAdder();
     private CompletableFuture<Void> measuring = CompletableFuture.completedFuture(null);
+    private volatile LongConsumer onSync = _ -> {};
     private volatile boolean full;
     private volatile boolean lacksRoomToSeal;
     private volatile @Nullable Deadline syncOverdue;
@@ -140,6 +142,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         return full || lacksRoomToSeal || (overdue != null && overdue.hasPassed());
     }
 
+    /** The listener hears how many nanoseconds each sync took. */
+    public void onSync(LongConsumer listener) {
+        onSync = listener;
+    }
+
     /** See {@link SyncDelay}. */
     public long syncDelayNanos() {
         return syncDelay.nanos();
@@ -154,7 +161,9 @@ public final class FileDisk implements Disk, AutoCloseable {
             perform(
                     () -> {
                         work.run();
-                        syncDelay.record(bytes, startNanos, System.nanoTime());
+                        long endNanos = System.nanoTime();
+                        syncDelay.record(bytes, startNanos, endNanos);
+                        onSync.accept(endNanos - startNanos);
                     },
                     done);
             syncOverdue = null;

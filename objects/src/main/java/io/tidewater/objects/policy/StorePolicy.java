@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.objects.policy.AttemptFailure.Kind;
+import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.objects.ObjectStore.Priority;
 import java.util.EnumMap;
@@ -80,6 +81,7 @@ public final class StorePolicy implements AutoCloseable {
     private final RequestGate gate;
     private final HealthMonitor health;
     private final LongAdder attempts;
+    private final Map<Mode, Latency> times = new EnumMap<>(Mode.class);
     private final LongAdder hedgedReads;
     private final LongAdder hedgedWrites;
 
@@ -96,6 +98,14 @@ public final class StorePolicy implements AutoCloseable {
             failures.put(
                     kind,
                     metrics.counter("store_requests_" + name + "_total" + labels, "Requests that failed as: " + name));
+        }
+        for (Mode mode : Mode.values()) {
+            String kind = mode == Mode.ONCE ? "conditional" : mode.name().toLowerCase(Locale.ROOT);
+            times.put(
+                    mode,
+                    metrics.latency(
+                            "store_%s_seconds%s".formatted(kind, labels),
+                            "Calls of this kind to the store, with their waits and retries"));
         }
         metrics.gauge("store_down" + labels, "1 while the store is known to be down", () -> isKnownDown() ? 1 : 0);
         metrics.gauge("store_window" + labels, "Requests that may be in flight now", gate::windowSize);
@@ -114,6 +124,7 @@ public final class StorePolicy implements AutoCloseable {
 
     /** Blocks for a definite answer, or fails with UNAVAILABLE. */
     public <T> T perform(Request<T> request, Priority priority, Deadline deadline) {
+        long startNanos = System.nanoTime();
         try {
             return retry(request, priority, deadline);
         } catch (InterruptedException e) {
@@ -121,6 +132,8 @@ public final class StorePolicy implements AutoCloseable {
             throw unavailable(request, "the request was cancelled", e);
         } catch (RejectedExecutionException e) {
             throw unavailable(request, "this node is stopping", e);
+        } finally {
+            Objects.requireNonNull(times.get(request.mode())).recordSince(startNanos);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.tidewater.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
@@ -69,10 +67,7 @@ public final class OperatorEndpoints {
         routes.addForOperators(
                 "GET",
                 "/metrics",
-                (exchange, _) -> exchange.send(
-                        200,
-                        PrometheusText.CONTENT_TYPE,
-                        PrometheusText.of(metrics).getBytes(UTF_8)));
+                (exchange, _) -> exchange.send(200, PrometheusText.CONTENT_TYPE, PrometheusText.of(metrics)));
         routes.addForOperators("POST", "/v1/cluster/*", this::act);
     }
 

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What the console polls: the nodes, and one table's stages. It is no query, so it takes no query's place or record. */
+/** What the console polls: the nodes, and one table's stages. */
 public final class ConsoleOverview {
     private static final int MAX_NAMED_LAGGARDS = 100;
 
@@ -58,13 +58,7 @@ public final class ConsoleOverview {
         ObjectNode body = Json.object()
                 .putPOJO("tables", tables.stream().map(TableDefinition::name).toList())
                 .put("reads_all", exchange.access().allows(Access.Right.READ, ""));
-        ArrayNode nodesJson = body.putArray("nodes");
-        nodes.rows(exchange.access(), deadline).forEach(row -> {
-            ObjectNode node = nodesJson.addObject();
-            for (int index = 0; index < row.size(); index++) {
-                node.putPOJO(nodes.fields().get(index).name(), row.get(index));
-            }
-        });
+        ConsoleRows.of(nodes, exchange.access(), deadline).forEach(body.putArray("nodes")::add);
         progress.ifPresent(asked -> addStages(body, asked.join()));
         Json.send(exchange, 200, body);
     }

@@ -1,41 +1,90 @@
 package io.tidewater.server.observe;
 
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.Metrics;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Metrics in Prometheus's text format. */
+/** A node's metrics in Prometheus's text format. */
 public final class PrometheusText {
-    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String COUNTER_SUFFIX = "_total";
+    private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
 
     private PrometheusText() {}
 
-    public static String of(Metrics metrics) {
-        Map<String, StringBuilder> families = new TreeMap<>();
+    public static byte[] of(Metrics metrics) throws IOException {
+        Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
+        Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+        Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
         metrics.all().forEach((name, metric) -> {
-            String family = "tidewater_" + name.split("\\{", 2)[0];
+            String family = familyOf(name);
             double value = metric.value().getAsDouble();
-            families.computeIfAbsent(
-                            family,
-                            _ -> new StringBuilder("# HELP %s %s\n# TYPE %s %s\n"
-                                    .formatted(
-                                            family,
-                                            metric.help(),
-                                            family,
-                                            family.endsWith("_total") ? "counter" : "gauge")))
-                    .append("tidewater_")
-                    .append(name)
-                    .append(' ')
-                    .append(format(value))
-                    .append('\n');
+            if (family.endsWith(COUNTER_SUFFIX)) {
+                String base = family.substring(0, family.length() - COUNTER_SUFFIX.length());
+                counters.computeIfAbsent(
+                                family,
+                                _ -> CounterSnapshot.builder().name(base).help(metric.help()))
+                        .dataPoint(CounterDataPointSnapshot.builder()
+                                .labels(labelsOf(name))
+                                .value(value)
+                                .build());
+            } else {
+                gauges.computeIfAbsent(
+                                family,
+                                _ -> GaugeSnapshot.builder().name(family).help(metric.help()))
+                        .dataPoint(GaugeDataPointSnapshot.builder()
+                                .labels(labelsOf(name))
+                                .value(value)
+                                .build());
+            }
         });
-        return String.join("", families.values());
+        metrics.latencies().forEach((name, latency) -> {
+            Latency.Totals totals = latency.totals();
+            histograms
+                    .computeIfAbsent(
+                            familyOf(name),
+                            family -> HistogramSnapshot.builder().name(family).help(latency.help()))
+                    .dataPoint(HistogramDataPointSnapshot.builder()
+                            .labels(labelsOf(name))
+                            .classicHistogramBuckets(totals.buckets())
+                            .sum(totals.sumSeconds())
+                            .build());
+        });
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create()
+                .write(
+                        text,
+                        new MetricSnapshots(Stream.of(counters, gauges, histograms)
+                                .flatMap(families -> families.values().stream())
+                                .<MetricSnapshot>map(MetricSnapshot.Builder::build)
+                                .toList()));
+        return text.toByteArray();
     }
 
-    private static String format(double value) {
-        if (Double.isInfinite(value)) {
-            return value > 0 ? "+Inf" : "-Inf";
-        }
-        return value == (long) value ? Long.toString((long) value) : Double.toString(value);
+    private static String familyOf(String name) {
+        return "tidewater_" + name.split("\\{", 2)[0];
+    }
+
+    private static Labels labelsOf(String name) {
+        return Labels.of(LABEL.matcher(name)
+                .results()
+                .flatMap(label -> Stream.of(label.group(1), label.group(2)))
+                .toArray(String[]::new));
     }
 }

@@ -75,6 +75,7 @@ public final class WriteGateway implements RowWriter {
     private final Catalog catalog;
     private final LeaderRouter router;
     private final Stages stages;
+    private final WriteTimes times;
 
     public WriteGateway(
             NodeContext node,
@@ -89,6 +90,7 @@ public final class WriteGateway implements RowWriter {
         this.catalog = catalog;
         this.router = router;
         this.stages = stages;
+        this.times = new WriteTimes(node.metrics());
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
             requireLeaseAsLeader();
@@ -99,6 +101,7 @@ public final class WriteGateway implements RowWriter {
 
     /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
     public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest given, Access access) {
+        long startNanos = System.nanoTime();
         if (given.columns() == 0) {
             throw Problem.of(
                             ErrorCode.INVALID_REQUEST,
@@ -115,10 +118,13 @@ public final class WriteGateway implements RowWriter {
                 .orElse(given)
                 .by(access.principal());
         if (request.level() != Level.DURABLE) {
-            return append(request);
+            return times.record(request.level(), startNanos, append(request));
         }
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-        return append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+        return times.record(
+                request.level(),
+                startNanos,
+                append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline)));
     }
 
     /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */
@@ -126,9 +132,12 @@ public final class WriteGateway implements RowWriter {
         verify(table, given, access);
         WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-        return new Forwarding(table, request, deadline)
-                .run()
-                .thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+        return times.record(
+                request.level(),
+                System.nanoTime(),
+                new Forwarding(table, request, deadline)
+                        .run()
+                        .thenCompose(ack -> reachLevel(ack, request.level(), deadline)));
     }
 
     @Override

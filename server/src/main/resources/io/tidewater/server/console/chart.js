@@ -6,9 +6,25 @@ import { scaleOf } from "./scale.js";
 import { seriesOf } from "./series.js";
 import uPlot from "./uplot.js";
 
-const COLOURS = ["#14809e", "#e0622b", "#7b5ea7", "#4c9a2a", "#c2417f", "#b8950f", "#3f6fd8", "#8a6a4f", "#2bb3a3"];
+export const COLOURS = [
+  "#14809e",
+  "#e0622b",
+  "#7b5ea7",
+  "#4c9a2a",
+  "#c2417f",
+  "#b8950f",
+  "#3f6fd8",
+  "#8a6a4f",
+  "#2bb3a3",
+];
 const PLOT_HEIGHT = 240;
 const FONT = "12px system-ui, sans-serif";
+export const AXIS_LOOK = {
+  font: FONT,
+  stroke: "#7d8f9b",
+  grid: { stroke: "#7d8f9b33", width: 1 },
+  ticks: { show: false },
+};
 const MAX_LETTERS = 40;
 const MIN_LINE_PIXELS = 6;
 const DAY = 86_400;
@@ -48,7 +64,7 @@ function bottomAxis({ kind, labels, labelOf }, width) {
 }
 
 /** The points of each run between gaps that is too narrow to show as a line. */
-function dottedPoints(plot, index) {
+export function dottedPoints(plot, index) {
   const runs = [[]];
   plot.data[index].forEach((value, at) => {
     if (value === null) {
@@ -79,7 +95,6 @@ function draw(chart, series, box) {
   const slots = slotsOf(series);
   const places = slots.map(([place]) => place);
   const { axis, margin } = bottomAxis(chart, box.clientWidth);
-  const look = { font: FONT, stroke: "#7d8f9b", grid: { stroke: "#7d8f9b33", width: 1 }, ticks: { show: false } };
   const values = series.map((one) => slots.map((slot) => valueAt(one, slot)));
   const heights = values.flat().filter(isNumber);
   const { placeOf, labelOf } = scaleOf(isBars ? [0, ...heights] : heights);
@@ -94,8 +109,8 @@ function draw(chart, series, box) {
     },
     cursor: { drag: { x: !isBars } },
     axes: [
-      { ...look, ...axis },
-      { ...look, values: (_plot, ticks) => ticks.map(labelOf), size: (_plot, labels) => widthOf(labels) + 15 },
+      { ...AXIS_LOOK, ...axis },
+      { ...AXIS_LOOK, values: (_plot, ticks) => ticks.map(labelOf), size: (_plot, labels) => widthOf(labels) + 15 },
     ],
     series: [
       {

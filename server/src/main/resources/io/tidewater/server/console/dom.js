@@ -32,6 +32,9 @@ function cell(value) {
   if (value === null) {
     return element("td", "null", "null");
   }
+  if (value instanceof Element) {
+    return element("td", "", value);
+  }
   return element("td", isNumber(value) ? "number" : "", textOf(value));
 }
 

@@ -2,10 +2,16 @@ import { forgetKey, hasKey, poll, useKey } from "./api.js";
 import { byId } from "./dom.js";
 import { cancelQuery, forgetQuery, repeatQuery, runQuery } from "./editor.js";
 import { showNodes } from "./nodes.js";
+import { refreshQueries } from "./queries.js";
 import { drawLegend, showStages } from "./stages.js";
 import { refreshToken, setToken, tokenChanged } from "./token.js";
+import { clearTrends, refreshTrends } from "./trends.js";
 
 const REFRESH_MILLIS = 1000;
+const QUERIES_MILLIS = 2000;
+const TRENDS_MILLIS = 10_000;
+
+const clearQueries = () => byId("queries").replaceChildren();
 
 /** Figures that cannot be renewed are taken down, so that none passes for current. */
 function clearFigures() {
@@ -19,6 +25,8 @@ function clearPage() {
   forgetQuery();
   setToken("");
   clearFigures();
+  clearQueries();
+  clearTrends();
   byId("table").replaceChildren();
 }
 
@@ -50,6 +58,20 @@ async function refresh() {
     await Promise.all([refreshOverview(), refreshToken()]);
   }
   setTimeout(refresh, REFRESH_MILLIS);
+}
+
+/** For the panels that ask every node for more. The overview says what is wrong if they fail. */
+async function repeat(refreshPanel, clearPanel, millis) {
+  const isShown =
+    !document.hidden &&
+    (await refreshPanel().then(
+      () => true,
+      () => false,
+    ));
+  if (!isShown) {
+    clearPanel();
+  }
+  setTimeout(() => repeat(refreshPanel, clearPanel, millis), isShown ? millis : REFRESH_MILLIS);
 }
 
 function onSubmit(id, action) {
@@ -90,3 +112,5 @@ byId("table").addEventListener("change", () => {
 });
 drawLegend();
 refresh();
+repeat(refreshQueries, clearQueries, QUERIES_MILLIS);
+repeat(refreshTrends, clearTrends, TRENDS_MILLIS);

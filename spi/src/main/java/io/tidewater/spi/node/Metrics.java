@@ -14,6 +14,7 @@ public final class Metrics {
 
     private final Map<String, Metric> metrics = new ConcurrentSkipListMap<>();
     private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+    private final Map<String, Latency> latencies = new ConcurrentSkipListMap<>();
 
     public LongAdder counter(String name, String help) {
         LongAdder counter = counters.computeIfAbsent(name, _ -> new LongAdder());
@@ -26,7 +27,16 @@ public final class Metrics {
         metrics.put(name, new Metric(help, value));
     }
 
-    /** Sorted by name. */
+    /** Its name ends in {@code _seconds}, before any labels. */
+    public Latency latency(String name, String help) {
+        return latencies.computeIfAbsent(name, _ -> new Latency(help));
+    }
+
+    public Map<String, Latency> latencies() {
+        return Collections.unmodifiableMap(latencies);
+    }
+
+    /** The counters and gauges, sorted by name. */
     public Map<String, Metric> all() {
         return Collections.unmodifiableMap(metrics);
     }

@@ -13,6 +13,11 @@ import java.util.function.Function;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
+    /** The names of the histograms: for reads that a mirror or a trip has answered, and for all other statements. */
+    String SHORT_READ_SECONDS = "query_seconds{path=\"short\"}";
+
+    String QUERY_SECONDS = "query_seconds{path=\"general\"}";
+
     /** The types of a statement's parameters and result. */
     record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
 

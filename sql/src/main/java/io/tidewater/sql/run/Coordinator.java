@@ -297,6 +297,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
         log.noteAnswered(sql, access, table, beganNanos, rows, null);
     }
 
+    /** {@code system.queries}. */
+    public SystemTable queries() {
+        return log.table();
+    }
+
     @Override
     public void close() {
         log.close();

@@ -8,8 +8,10 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
 import io.tidewater.scan.Wait;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.Latency;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -69,6 +71,8 @@ final class QueryLog implements AutoCloseable {
     private final AtomicLong lastNumber = new AtomicLong();
     private final LongAdder statements;
     private final LongAdder failures;
+    private final Latency shortReadTimes;
+    private final Latency statementTimes;
     private volatile long listedNanos = System.nanoTime();
 
     /** Ending a statement waits for DuckDB to let go of its inputs, so no network thread may do it. */
@@ -79,6 +83,9 @@ final class QueryLog implements AutoCloseable {
         this.cluster = cluster;
         statements = node.metrics().counter("queries_total", "SQL statements that this node has coordinated");
         failures = node.metrics().counter("query_failures_total", "SQL statements that failed or were cancelled");
+        String help = "How long the statements that this node coordinated took, apart from those that follow new rows";
+        shortReadTimes = node.metrics().latency(SqlService.SHORT_READ_SECONDS, help);
+        statementTimes = node.metrics().latency(SqlService.QUERY_SECONDS, help);
         node.metrics().gauge("queries_running", "SQL statements that have begun and not ended", running::size);
         node.peers().serve(INQUIRE, (inquiry, _) -> reaper.supply(() -> answer(inquiry)));
         node.background().repeat("Ending abandoned statements", reaper, 1_000, this::endAbandoned);
@@ -92,6 +99,7 @@ final class QueryLog implements AutoCloseable {
     void noteAnswered(
             String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String tripEnd) {
         statements.increment();
+        shortReadTimes.recordSince(beganNanos);
         if (beganNanos - listedNanos >= LISTING_GAP_NANOS) {
             listedNanos = beganNanos;
             QueryRequest request = new QueryRequest(sql, List.of(), List.of(), List.of(), false, Level.REPLICATED, 0);
@@ -117,7 +125,12 @@ final class QueryLog implements AutoCloseable {
         RunningQuery query = new RunningQuery(id, request, access, Instant.now());
         statements.increment();
         running.put(id, query);
-        return query.hold(query, this::ended);
+        return query.hold(query, done -> {
+            if (request.follow() == null) {
+                statementTimes.recordNanos(done.elapsedMicros() * 1_000);
+            }
+            ended(done);
+        });
     }
 
     void cancel(String queryId, RunningQuery by) {

@@ -1,0 +1,56 @@
+package io.tidewater.cuts;
+
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes, for each kind of stage, the worst lag among the partitions that this node leads. */
+public final class LagGauges {
+    public static final List<String> KINDS = List.of("replicated", "durable", "view", "index");
+
+    private static final long PERIOD_MILLIS = 5_000;
+
+    /** Null while it cannot be measured. */
+    private volatile @Nullable Map<String, Integer> worstMillis;
+
+    LagGauges(NodeContext node, Cluster cluster, LeaderFigures figures, Executor executor) {
+        KINDS.forEach(kind -> node.metrics()
+                .gauge(
+                        nameOf(kind),
+                        "How long the oldest row that this node leads has waited for a stage of this kind",
+                        () -> secondsOf(kind)));
+        node.background().repeat("Measuring lag", executor, PERIOD_MILLIS, () -> measure(cluster, figures, executor));
+    }
+
+    public static String nameOf(String kind) {
+        return "stage_lag_seconds{stage=\"%s\"}".formatted(kind);
+    }
+
+    private double secondsOf(String kind) {
+        Map<String, Integer> worst = worstMillis;
+        return worst == null ? Double.NaN : worst.getOrDefault(kind, 0) / 1e3;
+    }
+
+    private void measure(Cluster cluster, LeaderFigures figures, Executor executor) {
+        Map<String, Integer> worst = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] tables = cluster.state()
+                .liveTables()
+                .map(table -> figures.read(table.definition(), 0, executor)
+                        .thenAccept(read -> read.stages()
+                                .forEach(stage -> worst.merge(
+                                        stage.stage().name().split(":", 2)[0],
+                                        IntStream.of(stage.lagMillis()).max().orElse(0),
+                                        Math::max))))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(tables)
+                .orTimeout(PERIOD_MILLIS / 2, TimeUnit.MILLISECONDS)
+                .whenComplete((_, failure) -> worstMillis = failure == null ? worst : null);
+    }
+}

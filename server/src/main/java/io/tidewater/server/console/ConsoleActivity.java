@@ -1,0 +1,62 @@
+package io.tidewater.server.console;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
+import io.tidewater.server.observe.Trends;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SystemTable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Set;
+
+/** What the console polls less often: the last hour, and the running and slow statements. */
+public final class ConsoleActivity {
+    private static final int MAX_QUERIES = 30;
+    private static final Set<String> ENDED = Set.of("finished", "failed");
+
+    private final Trends trends;
+    private final SystemTable queries;
+
+    public ConsoleActivity(Trends trends, SystemTable queries, HttpRoutes routes) {
+        this.trends = trends;
+        this.queries = queries;
+        routes.add("POST", "/console/data/trends", (exchange, _) -> trends(exchange));
+        routes.add("POST", "/console/data/queries", (exchange, _) -> queries(exchange));
+    }
+
+    private void trends(Exchange exchange) throws IOException {
+        Trends.Hour hour = trends.worst(Arguments.ofBody(exchange).deadline());
+        ObjectNode body = Json.object()
+                .put("step_ms", Trends.STEP_MILLIS)
+                .putPOJO("latency", hour.latency())
+                .putPOJO("lag", hour.lag());
+        Json.send(exchange, 200, body);
+    }
+
+    /** Those that have not ended come first, the oldest on top. Then come the slow ones, the latest on top. */
+    private void queries(Exchange exchange) throws IOException {
+        Deadline deadline = Arguments.ofBody(exchange).deadline();
+        ObjectNode body = Json.object().put("may_cancel", exchange.access().allows(Access.Right.ADMIN, ""));
+        ConsoleRows.of(queries, exchange.access(), deadline)
+                .filter(query -> isActive(query) || query.hasNonNull("waited_for"))
+                .sorted(Comparator.comparing((ObjectNode query) -> !isActive(query))
+                        .thenComparingLong(query -> (isActive(query) ? 1 : -1) * startMillis(query)))
+                .limit(MAX_QUERIES)
+                .map(query -> query.put("active", isActive(query)))
+                .forEach(body.putArray("queries")::add);
+        Json.send(exchange, 200, body);
+    }
+
+    private static boolean isActive(ObjectNode query) {
+        return !ENDED.contains(query.get("state").asText());
+    }
+
+    private static long startMillis(ObjectNode query) {
+        return Instant.parse(query.get("started_at").asText()).toEpochMilli();
+    }
+}
