@@ -95,7 +95,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
-        return asQuery(request, access, cancel, query -> run(parse(request.sql()), query));
+        RunningQuery admitted = Deadline.awaitWithoutLimit(
+                selects.admission().enter(request, access, () -> begin(request, access, cancel)));
+        return guarded(admitted, query -> run(parse(request.sql()), query));
     }
 
     @Override
@@ -105,9 +107,18 @@ public final class Coordinator implements SqlService, AutoCloseable {
             CompletableFuture<?> abandoned,
             Executor threads,
             Function<QueryResult, T> reader) {
-        CompletableFuture<T> answer = new CompletableFuture<>();
-        threads.execute(() -> new Submitted<>(log.begin(request, access), abandoned, threads, reader, answer).run());
-        return answer;
+        return selects.admission()
+                .enter(request, access, () -> log.begin(request, access))
+                .thenCompose(query -> {
+                    CompletableFuture<T> answer = new CompletableFuture<>();
+                    try {
+                        threads.execute(new Submitted<>(query, abandoned, threads, reader, answer));
+                    } catch (RuntimeException refused) {
+                        query.end(TidewaterException.from(refused));
+                        throw refused;
+                    }
+                    return answer;
+                });
     }
 
     /** A statement that is run again after each of its pauses. */

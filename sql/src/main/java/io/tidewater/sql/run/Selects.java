@@ -142,10 +142,7 @@ final class Selects {
         }
 
         boolean isLong() {
-            return plan.reads().stream()
-                    .anyMatch(read -> read instanceof Read.Scan scan
-                            && !scan.isNarrow()
-                            && !snapshot.isSmall(scan.table().id()));
+            return inputs.makeLong(plan, admission.costs());
         }
 
         /** The plan's steps, if they can stand for its SQL with these parameters. */
@@ -187,9 +184,8 @@ final class Selects {
         }
 
         private BatchStream run(String sql, Map<String, Input> named) {
-            return query.hold(
-                    engine.runForClient(new Statement(sql, arguments.values(), named), query.deadline()),
-                    BatchStream::close);
+            Statement last = new Statement(sql, arguments.values(), named, query.isLong());
+            return query.hold(engine.runForClient(last, query.deadline()), BatchStream::close);
         }
     }
 
@@ -231,6 +227,10 @@ final class Selects {
             }
         }
         return planAndKeep(query.sql(), start, query.request().params(), query);
+    }
+
+    Admission admission() {
+        return admission;
     }
 
     ReadyPlans readyPlans() {

@@ -4,7 +4,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.server.service.Refusals;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -55,7 +54,7 @@ public final class Errors {
                         case WRITTEN -> "The rows are written; SHOW tidewater.token names them.";
                     });
         }
-        Long millis = Refusals.withHint(problem).retryAfterMillis();
+        Long millis = problem.withRetryHint().retryAfterMillis();
         return millis == null ? error : error.withDetail("Retry after %d ms.".formatted(millis));
     }
 
