@@ -1,6 +1,6 @@
 # `load` passes over last lines of bare delimiters, and takes totals and serial dates as they stand
 
-**Found by** a developer, while resaving files with spreadsheets. **It is not fixed.**
+**Found by** a developer, while resaving files with spreadsheets.
 
 **How it shows.** A last line `,` adds no row; the load names it. Into a new table, `Total,5` is a row and `46392` a number.
 
@@ -10,4 +10,16 @@ No reading of the bytes is right for both writers: pandas 3.0 writes the rows (1
 **What was weighed, and not built.** Asking in the first case would refuse the padded files that the manual promises to read without an option; keeping the lines would add rows that those files lack.
 In the other two the table holds exactly what the file says, and any guess would drop or change a value of some other file. `--empty-rows keep`, or a table that is created first, says what is meant.
 
-**Test.** `FaithfulLoadTest.expectedFailureOfLastRowsOfNullsTotalsAndSerialDates`.
+## Totals, later
+
+That reasoning missed a third way, which is to ask. A row of totals doubles every sum, so it is a wrong answer. The other two became stated limits.
+
+The first plan was to stop at a last row that alone changes a new column's type. It misses the test's own file, where `Total` stands below other words, and every existing table.
+So `Totals` has three signs: that one, a label in one of the last three rows that no other row has, and a last row that holds the sums of those above.
+The sums need no language, but by themselves they would stop every file whose IDs are 1, 2, 3. They count with an empty or labelled first field, or else with three addends and in most numeric columns.
+A change from BIGINT to DOUBLE, or a code without letters, is no sign.
+
+An option `--totals skip` was weighed. What it drops would depend on whether the table exists, so a second run could read a file otherwise. `--footer-rows N` says it outright, and also covers remarks below a table.
+Subtotals in the middle of a file are not noticed.
+
+**Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused` and `lastRowsOfNullsArePaddingAndSerialDatesAreNumbers`.

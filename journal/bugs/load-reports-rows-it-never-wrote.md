@@ -22,7 +22,7 @@ Batches of earlier releases have none, so the last 32 of them are compared one b
 Comparing only the last batch is too little: a short row more or less seldom moves the end of its batch, so all later ones are the same. The first fix compared the 32 that the cluster remembers, and missed a difference before those.
 That remains for a file that an earlier release loaded, and no fix is possible: nothing of its earlier batches is stored but their number, and rows do not name their producer.
 Searching the table for the batches was weighed too. A key that may only write cannot, and once retention has removed those rows, a load that kept a row and one that skipped it leave the same state. It would also read a partition for each old file of a nightly `load inbox/*`.
-So for such a file the load no longer gives a count of earlier rows, which was the false part of its answer. It says that an earlier release loaded them, as its options read the file.
+At first the load only stopped giving a count of earlier rows for such a file. But it still ended with success while the table could lack a row, so now it stops with an error. A nightly load must leave those files out.
 
 ## Cost
 
@@ -30,4 +30,4 @@ A second run converts what was loaded once more, for each form that the file's c
 
 ## Test
 
-`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`. `aDifferenceBeforeTheRememberedBatchesIsNoticed` is for the digest, and `expectedFailureOfADifferenceBeforeTheRememberedBatchesOfAnEarlierRelease` shows what is left.
+`WholeFilesTest.aFileThatWasReadOtherwiseIsNotReportedAsLoaded` and `aLoadedFileStaysLoadedWhenTheTableGainsItsFoldersColumn`. `aDifferenceBeforeTheRememberedBatchesIsNoticed` is for the digest, and `aFileStopsTheLoadIfAnEarlierReleasesBatchesCannotBeCompared` for the rest.

@@ -30,3 +30,6 @@ times = pyarrow.array([1_799_143_200_123_456_789], "timestamp[ns]")
 parquet.write_table(
     pyarrow.table({"id": [1], "fine": times, "unwanted": times}), "int96.parquet", use_deprecated_int96_timestamps=True
 )
+# fastparquet writes a duration as a time of day, also one of 26 hours.
+outages = pyarrow.array([5_400_000_000, 93_600_000_000]).view(pyarrow.time64("us"))
+parquet.write_table(pyarrow.table({"id": [1, 2], "outage": outages}), "times-beyond-a-day.parquet")

@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
         name = "load",
         description = "Loads CSV, JSON Lines or Parquet files, also gzipped. Running it again adds nothing twice.")
 final class LoadCommand extends Subcommand {
+    private static final int MAX_FOOTER_ROWS = 1_000;
+
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table;
 
@@ -76,6 +78,18 @@ final class LoadCommand extends Subcommand {
     private long headerLine;
 
     @Option(
+            names = "--footer-rows",
+            paramLabel = "N",
+            description = "How many of each CSV file's last rows, such as totals, to leave out.")
+    private @Nullable Integer footerRows;
+
+    @Option(
+            names = "--quotes",
+            paramLabel = "enclosing|literal",
+            description = "Whether quotes stand around a CSV file's fields, or are text like any other.")
+    private @Nullable String quotes;
+
+    @Option(
             names = "--empty-rows",
             paramLabel = "keep|skip",
             description = "Whether a CSV line without values is a row.")
@@ -109,10 +123,25 @@ final class LoadCommand extends Subcommand {
         if (headerLine < 0) {
             throw new IllegalArgumentException("--header-line counts from 1");
         }
+        if (footerRows != null && (footerRows < 0 || footerRows > MAX_FOOTER_ROWS)) {
+            throw new IllegalArgumentException("--footer-rows takes 0 to " + MAX_FOOTER_ROWS);
+        }
+        Boolean quotesEnclose = choose("--quotes", quotes, Map.of("enclosing", true, "literal", false))
+                .orElse(null);
         Boolean keepsEmptyRows = choose("--empty-rows", emptyRows, Map.of("keep", true, "skip", false))
                 .orElse(null);
         LoadOptions options = new LoadOptions(
-                create, level, delimiter, encoding, headerLine, keepsEmptyRows, given, nullTexts, skippedColumns);
+                create,
+                level,
+                delimiter,
+                encoding,
+                headerLine,
+                footerRows,
+                quotesEnclose,
+                keepsEmptyRows,
+                given,
+                nullTexts,
+                skippedColumns);
         Target target = cluster.target();
         try (TidewaterClient client = target.newClient().build()) {
             new Loader(client, table, options, out(), err()).load(files);

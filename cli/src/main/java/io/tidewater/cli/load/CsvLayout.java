@@ -58,7 +58,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
 
     private static List<CsvLine> sample(Path file, LoadOptions options, char delimiter) throws IOException {
         List<CsvLine> sample = new ArrayList<>();
-        try (CsvReader<CsvLine> top = CsvLine.read(file, options.encoding(), delimiter, true)) {
+        try (CsvReader<CsvLine> top = CsvLine.read(file, options, delimiter, true)) {
             top.stream()
                     .filter(line -> line.hasContent() && line.number() >= options.headerLine())
                     .limit(SAMPLE_LINES)
@@ -175,7 +175,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
                         field -> isValue(field) && !YEAR.matcher(field.strip()).matches());
     }
 
-    private static boolean isValue(String field) {
+    static boolean isValue(String field) {
         return NUMBER_OR_TIME.matcher(field).matches();
     }
 

@@ -6,13 +6,11 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a CSV file, whatever it turns out to be.
@@ -21,18 +19,21 @@ import org.jspecify.annotations.Nullable;
  * @param quoted the fields that stood in quotes
  */
 record CsvLine(long number, List<String> fields, BitSet quoted) {
+    /** The reader must have a quote, and no text has this one. */
+    private static final char NO_CHARACTER = '\uFFFF';
+
     /** @param spaced whether spaces may stand around a field's quotes */
-    static CsvReader<CsvLine> read(Path file, @Nullable Charset encoding, char delimiter, boolean spaced)
-            throws IOException {
+    static CsvReader<CsvLine> read(Path file, LoadOptions options, char delimiter, boolean spaced) throws IOException {
         return CsvReader.builder()
                 .fieldSeparator(delimiter)
+                .quoteCharacter(Objects.requireNonNullElse(options.quotesEnclose(), true) ? '"' : NO_CHARACTER)
                 .detectBomHeader(true)
                 .trimWhitespacesAroundQuotes(spaced)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .skipEmptyLines(false)
-                .build(new Collector(), Records.bytesOf(file), Objects.requireNonNullElse(encoding, UTF_8));
+                .build(new Collector(), Records.bytesOf(file), Objects.requireNonNullElse(options.encoding(), UTF_8));
     }
 
     int size() {

@@ -10,13 +10,17 @@ import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file below its header. */
@@ -36,6 +40,10 @@ final class CsvRecords implements Records {
 
     private final CsvReader<CsvLine> reader;
     private final Iterator<CsvLine> lines;
+    /** The lines that have been read but may be the footer, and how many of them have content. */
+    private final Deque<CsvLine> ahead = new ArrayDeque<>();
+
+    private int rowsAhead;
     /** The numbers of the lines that are neither the header, rows nor blank. */
     private final LongSummaryStatistics passedOver = new LongSummaryStatistics();
     /** The first of the lines of bare delimiters that have come since the last row. Spreadsheets end their files so. */
@@ -57,7 +65,7 @@ final class CsvRecords implements Records {
         names = header.fields().stream().map(String::strip).toList();
         distinctNames = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
         spaced = isHeaderSpaced(file);
-        reader = CsvLine.read(file, encoding, layout.delimiter(), spaced);
+        reader = CsvLine.read(file, options, layout.delimiter(), spaced);
         lines = reader.iterator();
     }
 
@@ -71,7 +79,7 @@ final class CsvRecords implements Records {
 
     /** The layout's header has lost the spaces before its quotes, so this reads it as it stands. */
     private boolean isHeaderSpaced(Path file) throws IOException {
-        try (CsvReader<CsvLine> exact = CsvLine.read(file, options.encoding(), layout.delimiter(), false)) {
+        try (CsvReader<CsvLine> exact = CsvLine.read(file, options, layout.delimiter(), false)) {
             return exact.stream()
                     .filter(line -> line.number() >= header.number())
                     .findFirst()
@@ -85,23 +93,63 @@ final class CsvRecords implements Records {
     @Override
     public @Nullable Row next() throws IOException {
         try {
-            while (lines.hasNext()) {
-                CsvLine line = lines.next();
+            for (CsvLine line = nextAboveFooter(); line != null; line = nextAboveFooter()) {
                 if (isRow(line)) {
                     if (padding != null) {
                         throw emptyRow(padding);
                     }
                     verifyEncoding(line);
+                    verifyQuotes(line);
                     verifyWidth(line);
                     return new Row(values(line), _ -> Form.FIELD, "line", line.number());
                 }
-                if (line.number() != header.number() && (line.size() > 1 || line.extent() > 0)) {
-                    passedOver.accept(line.number());
-                }
+                passOver(line);
             }
             return null;
         } catch (CsvParseException e) {
-            throw new IOException("it is not valid CSV: " + (e.getCause() == null ? e : e.getCause()).getMessage(), e);
+            String cause = (e.getCause() == null ? e : e.getCause()).getMessage();
+            throw new IOException("it is not valid CSV: %s (%s)".formatted(cause, StrayQuotes.ADVICE), e);
+        }
+    }
+
+    /** Null at the footer, to which the empty lines just above it belong. */
+    private @Nullable CsvLine nextAboveFooter() {
+        int footerRows = Objects.requireNonNullElse(options.footerRows(), 0);
+        if (footerRows == 0) {
+            return lines.hasNext() ? lines.next() : null;
+        }
+        while (rowsAhead <= footerRows && lines.hasNext()) {
+            ahead.add(lines.next());
+            rowsAhead += isBelowHeader(ahead.getLast()) ? 1 : 0;
+        }
+        if (rowsAhead > footerRows) {
+            rowsAhead -= isBelowHeader(ahead.getFirst()) ? 1 : 0;
+            return ahead.removeFirst();
+        }
+        ahead.forEach(this::passOver);
+        ahead.clear();
+        return null;
+    }
+
+    private boolean isBelowHeader(CsvLine line) {
+        return line.number() > header.number() && line.hasContent();
+    }
+
+    private void passOver(CsvLine line) {
+        if (line.number() != header.number() && (line.size() > 1 || line.extent() > 0)) {
+            passedOver.accept(line.number());
+        }
+    }
+
+    private void verifyQuotes(CsvLine line) throws IOException {
+        if (options.quotesEnclose() != null || !StrayQuotes.spansLines(line)) {
+            return;
+        }
+        StrayQuotes.refuse(line, layout.delimiter());
+        if (names.size() == 1) {
+            // Any line could be a row here, so they are named.
+            LongStream.range(1, StrayQuotes.linesOf(line, layout.delimiter()).size())
+                    .forEach(below -> passedOver.accept(line.number() + below));
         }
     }
 
@@ -221,6 +269,11 @@ final class CsvRecords implements Records {
     @Override
     public String headerPlace() {
         return "line " + header.number();
+    }
+
+    @Override
+    public boolean mayEndWithTotals() {
+        return options.footerRows() == null;
     }
 
     @Override

@@ -114,6 +114,11 @@ final class FolderRecords implements Records {
     }
 
     @Override
+    public boolean mayEndWithTotals() {
+        return file.mayEndWithTotals();
+    }
+
+    @Override
     public boolean suggestsDecimalComma() {
         return file.suggestsDecimalComma();
     }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What the user says of the files. Whatever is null is found from each file.
  *
  * @param headerLine 0 to find it
+ * @param footerRows how many of a CSV file's last rows to leave out
+ * @param quotesEnclose whether quotes may stand around a CSV field, or are text like any other
  * @param keepsEmptyRows whether a CSV line without values is a row
  * @param given how numbers and dates are spelled, where the user says so
  * @param nullTexts fields that mean null, besides the usual ones
@@ -21,6 +23,8 @@ public record LoadOptions(
         @Nullable Character delimiter,
         @Nullable Charset encoding,
         long headerLine,
+        @Nullable Integer footerRows,
+        @Nullable Boolean quotesEnclose,
         @Nullable Boolean keepsEmptyRows,
         Set<Convention> given,
         List<String> nullTexts,
@@ -36,6 +40,16 @@ public record LoadOptions(
                         .noneMatch(column -> column.equalsIgnoreCase(name) || ColumnNames.areAlike(column, name)))
                 .toList();
         return new LoadOptions(
-                create, level, delimiter, encoding, headerLine, keepsEmptyRows, given, nullTexts, skipped);
+                create,
+                level,
+                delimiter,
+                encoding,
+                headerLine,
+                footerRows,
+                quotesEnclose,
+                keepsEmptyRows,
+                given,
+                nullTexts,
+                skipped);
     }
 }

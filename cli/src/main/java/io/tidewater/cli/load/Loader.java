@@ -99,12 +99,14 @@ public final class Loader {
         Table table = existing.isPresent() ? existing.get() : createTable(findings);
         try (Records records = Records.open(file, options, schema);
                 Producer producer = producerOf(file, records, table)) {
-            boolean isComparable = Earlier.isComparable(producer);
+            if (!Earlier.isComparable(producer)) {
+                throw new IOException(file
+                        + " was loaded before, wholly or in part, by a release before 0.4.0, and is too long to compare with what that wrote."
+                        + " Nothing was added. Leave it out, or remove its rows and load it under another name");
+            }
             long skipped = send(file, records, findings, table, producer);
             loaded.add(flush(file, table, producer));
-            String earlier = isComparable
-                    ? "; an earlier run had loaded %,d".formatted(skipped)
-                    : "; an earlier release had loaded the rest, as its options read it";
+            String earlier = "; an earlier run had loaded %,d".formatted(skipped);
             out.printf("%s: loaded %,d rows%s%n", file, findings.rowCount() - skipped, skipped == 0 ? "" : earlier);
             survey.losses(findings).forEach(loss -> out.printf("%s: %s%n", file, loss));
             records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));

@@ -43,6 +43,9 @@ final class ParquetRecords implements Records {
     private final Connection database;
     private final ResultSet rows;
     private final List<String> names = new ArrayList<>();
+    /** For each of the file's own columns, the SQL that gives its text. */
+    private final List<String> texts = new ArrayList<>();
+
     private final List<ColumnType> types = new ArrayList<>();
     /** The nested columns that hold a {@link #FRACTION_TYPE}. */
     private final BitSet lacksZeros = new BitSet();
@@ -77,7 +80,6 @@ final class ParquetRecords implements Records {
         try {
             database = DriverManager.getConnection("jdbc:duckdb:", settings);
             database.createStatement().execute("SET TimeZone = 'UTC'");
-            List<String> texts = new ArrayList<>();
             try (ResultSet none = select("*", " LIMIT 0")) {
                 ResultSetMetaData columns = none.getMetaData();
                 for (int column = 1; column <= columns.getColumnCount(); column++) {
@@ -93,14 +95,54 @@ final class ParquetRecords implements Records {
                 names.addAll(readSchema(options));
                 readFrameMetadata(options, schema);
                 verifyPages();
+                rows = selectRows(options);
             } catch (IOException e) {
                 close();
                 throw e;
             }
-            rows = select(String.join(", ", texts), "");
         } catch (SQLException e) {
             throw unreadable(e);
         }
+    }
+
+    /** A skipped column is read if it can be, because its text counts toward where {@link Chunks} cuts. */
+    private ResultSet selectRows(LoadOptions options) throws IOException {
+        for (int index = 0; index < texts.size(); index++) {
+            if (options.skips(names.get(index)) && faultOf(index).isPresent()) {
+                texts.set(index, "NULL::TEXT");
+            }
+        }
+        try {
+            return select(String.join(", ", texts), "");
+        } catch (SQLException e) {
+            throw blame(e);
+        }
+    }
+
+    /** Why a column cannot be read to its end, if it cannot. */
+    private Optional<String> faultOf(int index) {
+        try (ResultSet longest = select("max(strlen(%s))".formatted(texts.get(index)), "")) {
+            longest.next();
+            return Optional.empty();
+        } catch (SQLException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** DuckDB's messages name no column. */
+    private IOException blame(SQLException failure) {
+        for (int index = 0; index < texts.size(); index++) {
+            Optional<String> fault = faultOf(index);
+            if (fault.isPresent()) {
+                String name = names.get(index);
+                return wasDuration(name)
+                        ? FrameMetadata.lostUnit(headerPlace(), name)
+                        : new IOException(
+                                "column %s cannot be read (--skip leaves it out): %s".formatted(name, fault.get()),
+                                failure);
+            }
+        }
+        return unreadable(failure);
     }
 
     private ResultSet select(String columns, String limit) throws SQLException {
@@ -266,7 +308,7 @@ final class ParquetRecords implements Records {
             }
             return new Row(Arrays.asList(values), this::form, "row", ++rowNumber);
         } catch (SQLException e) {
-            throw unreadable(e);
+            throw blame(e);
         }
     }
 

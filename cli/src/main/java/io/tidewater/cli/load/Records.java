@@ -101,6 +101,11 @@ interface Records extends AutoCloseable {
         return false;
     }
 
+    /** Whether the file could be a spreadsheet's, and nobody has said what its last rows are. */
+    default boolean mayEndWithTotals() {
+        return false;
+    }
+
     /** How many of the first columns come from the names of folders. */
     default int folderColumnCount() {
         return 0;

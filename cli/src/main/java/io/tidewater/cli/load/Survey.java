@@ -67,6 +67,7 @@ final class Survey {
     /** By field ID. */
     private final long[] lastRowWithValue;
 
+    private final Totals totals;
     private long rowCount;
 
     private Survey(Records records, @Nullable Schema schema, LoadOptions options) {
@@ -74,6 +75,7 @@ final class Survey {
         this.schema = schema;
         this.options = options;
         this.lastRowWithValue = new long[schema == null ? 0 : schema.lastFieldId() + 1];
+        this.totals = new Totals(records.mayEndWithTotals() ? records.names() : List.of(), records.folderColumnCount());
     }
 
     /** Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous. */
@@ -87,7 +89,17 @@ final class Survey {
                     whole.append(part);
                     progress.accept(whole.rowCount);
                 });
+        if (records.mayEndWithTotals()) {
+            whole.totals.refuse(whole::isTextByLastRow);
+        }
         return whole;
+    }
+
+    private boolean isTextByLastRow(int column) {
+        List<Trial> trials = sources.get(column).trials();
+        return schema == null
+                && trials.stream().allMatch(trial -> trial.isHopeless() || trial.type.equals(ColumnType.TEXT))
+                && trials.stream().anyMatch(trial -> trial.failsFirstAt(totals.lastRowNumber()));
     }
 
     /** @param others the files whose values a guess must hold too */
@@ -193,6 +205,7 @@ final class Survey {
             for (Row row : chunk) {
                 see(row);
             }
+            totals.see(chunk);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
@@ -201,6 +214,7 @@ final class Survey {
 
     private void append(Survey later) {
         rowCount += later.rowCount;
+        totals.append(later.totals);
         for (int index = 0; index < later.sources.size(); index++) {
             List<Trial> trials = later.sources.get(index).allTrials();
             if (index == sources.size()) {

@@ -231,6 +231,13 @@ final class Trial {
         return failures.size() == conventions.size();
     }
 
+    /** Whether the type would have held, but for this row and any after it. */
+    boolean failsFirstAt(long row) {
+        return isHopeless()
+                && failures.values().stream()
+                        .anyMatch(failure -> failure.example().row() == row);
+    }
+
     /** Whether the file declares integers, which are refused rather than rounded. */
     boolean isDeclaredWhole() {
         return !guessing && type.fitsIn(ColumnType.BIGINT);

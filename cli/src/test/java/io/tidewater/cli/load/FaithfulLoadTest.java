@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A load keeps every row and value, or says where it cannot. A case without columns makes its table, and ¶ ends a line. */
+/** A load keeps every row and value, or says where it cannot. A case without columns makes its table, ¶ ends a line, and ↵ is a line break in a value. */
 class FaithfulLoadTest {
     @TempDir
     Path directory;
@@ -69,18 +69,30 @@ class FaithfulLoadTest {
             d¶03.04.2027                                 | d DATE           |             | 2027-04-03
             d¶03.04.2027                                 | d DATE           | month-first | 2027-03-04
             d¶03.04.2027¶03.14.2027                      | d DATE           |             | 2027-03-04¶2027-03-14
+            a,b¶x,2¶y,3¶Total,5                          |                  | footer0     | x,2¶y,3¶Total,5
+            a,b¶1,2¶2,3¶,¶Total,5¶As of May¶,            |                  | footer2     | 1,2¶2,3
+            a,b¶x,1¶Total,1                              | a TEXT, b INT    | footer1     | x,1
+            id,s¶1,a¶2,b¶3,                              |                  |             | 1,a¶2,b¶3,null
+            kind,v¶total,2¶net,1¶total,4                 |                  |             | total,2¶net,1¶total,4
+            s,v¶level,2¶total station,7                  |                  |             | level,2¶total station,7
+            n,note¶1,¶2,¶4,fused                         |                  |             | 1,null¶2,null¶4,fused
+            v¶1¶2¶2.5                                    |                  |             | 1.0¶2.0¶2.5
+            n\ts¶1\t"hum¶2\t5"¶4\t"a" b                  |                  | literal     | 1,"hum¶2,5"¶4,"a" b
+            n\ts¶1\t"hum¶2\t5"                           |                  | enclosing   | `1,hum↵2\t5`
+            n\ts¶1\t"two¶lines"                          |                  |             | `1,two↵lines`
+            n,s¶1,"Elm St¶Leeds, UK"                     |                  |             | `1,Elm St↵Leeds, UK`
             v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
             """)
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
             throws IOException {
-        assertThat(load(write("rows.csv", content), columns, option)).isEqualTo(rows);
+        assertThat(load(write("rows.csv", content), columns, option).replace('\n', '↵'))
+                .isEqualTo(rows);
     }
 
-    /** A known issue: each file is meant otherwise, but has the same bytes as one that is meant as it is read. */
+    /** A stated limit: each file could be meant otherwise, but has the same bytes as one that is meant as it is read. */
     @Test
-    void expectedFailureOfLastRowsOfNullsTotalsAndSerialDates() throws IOException {
+    void lastRowsOfNullsArePaddingAndSerialDatesAreNumbers() throws IOException {
         assertThat(load(write("nulls.csv", "a,b¶1,2¶,"), null, null)).isEqualTo("1,2");
-        assertThat(load(write("totals.csv", "a,b¶x,2¶y,3¶Total,5"), null, null)).isEqualTo("x,2¶y,3¶Total,5");
         assertThat(load(write("serial.csv", "day,b¶46392,2"), null, null)).isEqualTo("46392,2");
     }
 
@@ -105,6 +117,17 @@ class FaithfulLoadTest {
             ip¶192.168.100.200             | ip BIGINT           | line 2, column ip: '192.168.100.200' could be an address
             t¶2027-03-01 08:00-12:00       | t TIMESTAMPTZ       | line 2, column t: '2027-03-01 08:00-12:00' could be a range
             ids,v¶"3,4",1.250              |                     | line 2, column v: '1.250' could be
+            a,b¶x,2¶y,3¶Total,5            |                     | line 4, column a: 'Total' could head a row of totals
+            a,b¶x,2¶y,3¶Total:,5           | a TEXT, b INT       | --footer-rows 1
+            a,b¶x,2¶y,4¶SUMME,6¶Mittel,3   | a TEXT, b INT       | --footer-rows 2
+            a,b¶x,2¶y,3¶North total,5      | a TEXT, b INT       | line 4, column b: '5' is the sum
+            a;b;c¶x;0,5;1¶y;1,25;1¶;1,75;1 |                     | line 4, column b: '1,75' is the sum
+            a,b¶x,2¶y,3¶z,4¶Yhteensä,9     |                     | line 5, column b: '9' is the sum
+            d,b¶2027-03-01,2¶2027-03-02,4¶Mean,3 |               | line 4, column d: 'Mean' alone makes the column TEXT
+            n\ts¶1\t"hum¶2\tok¶¶3\t5"¶4\tx |                     | lines 2 to 5 could be one row
+            s\tt¶"hum\ta¶5"\tb¶x\ty        |                     | lines 2 to 3 could be one row
+            n,s¶1,"hum¶2,5"¶4,x            | n INT, s TEXT       | lines 2 to 3 could be one row
+            n\ts¶1\tx¶2\t"a" b             |                     | --quotes literal
             v¶1e-60                        | v REAL              | line 2, column v
             """)
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
@@ -198,6 +221,22 @@ class FaithfulLoadTest {
 
         assertThatThrownBy(() -> load(file, null, null)).hasMessageContaining("column took: a period or duration");
         assertThat(load(file, "wh INT", null)).isEqualTo("5");
+    }
+
+    @Test
+    void aColumnThatCannotBeReadIsNamedAndCanBeSkipped() throws IOException {
+        Path file = sample("times-beyond-a-day");
+
+        assertThatThrownBy(() -> load(file, null, null)).hasMessageContaining("column outage cannot be read");
+        assertThat(load(file, "id BIGINT", "outage")).isEqualTo("1¶2");
+    }
+
+    @Test
+    void theLinesInsideAValueOfTheOnlyColumnAreNamed() throws IOException {
+        try (Records records = Records.open(write("notes.csv", "s¶\"hum¶ok¶5\"¶x"), optionsOf(""), null)) {
+            assertThat(Chunks.of(records).flatMap(List::stream)).hasSize(2);
+            assertThat(records.passedOver()).contains("2 lines between 3 and 4");
+        }
     }
 
     @Test
@@ -302,10 +341,14 @@ class FaithfulLoadTest {
                 null,
                 option.equals("utf-8") ? UTF_8 : null,
                 option.equals("line3") ? 3 : 0,
+                option.startsWith("footer") ? Integer.valueOf(option.substring("footer".length())) : null,
+                (option.equals("enclosing") || option.equals("literal"))
+                        ? Boolean.valueOf(option.equals("enclosing"))
+                        : null,
                 (option.equals("keep") || option.equals("skip")) ? Boolean.valueOf(option.equals("keep")) : null,
                 given,
                 List.of(),
-                option.equals("unnamed") ? List.of("") : List.of());
+                option.equals("unnamed") ? List.of("") : List.of(option));
     }
 
     private static Schema schemaOf(List<String> definitions) {

@@ -29,8 +29,8 @@ class SurveyTest {
                     new Column(4, "read_at", ColumnType.TIMESTAMP, true),
                     new Column(5, "kwh", ColumnType.decimal(9, 3), true)),
             5);
-    private static final LoadOptions DEFAULTS =
-            new LoadOptions(false, Level.REPLICATED, null, null, 0, null, Set.of(), List.of(), List.of("remarks"));
+    private static final LoadOptions DEFAULTS = new LoadOptions(
+            false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of("remarks"));
 
     @TempDir
     Path directory;
@@ -81,7 +81,17 @@ class SurveyTest {
     @Test
     void anOptionOrAnotherColumnSettlesAnAmbiguity() throws IOException {
         LoadOptions monthFirst = new LoadOptions(
-                false, Level.REPLICATED, null, null, 0, null, Set.of(Convention.MONTH_FIRST), List.of(), List.of());
+                false,
+                Level.REPLICATED,
+                null,
+                null,
+                0,
+                null,
+                null,
+                null,
+                Set.of(Convention.MONTH_FIRST),
+                List.of(),
+                List.of());
 
         assertThat(read("rows.csv", "meter_id;read_at;kwh\n1.234;01/02/2007;0,5", monthFirst))
                 .containsExactly("1234 2007-01-02T00:00 0.500");

@@ -147,16 +147,16 @@ class WholeFilesTest {
         assertThat(rowsOf("SELECT count(*) FROM forgotten")).isEqualTo("[[16386]]");
     }
 
-    /** A known issue: the load should stop, since the table lacks the row of nulls. But nothing is left of that batch. */
+    /** The table lacks the row of nulls, and nothing is left of that batch to show it. */
     @Test
-    void expectedFailureOfADifferenceBeforeTheRememberedBatchesOfAnEarlierRelease() throws IOException {
+    void aFileStopsTheLoadIfAnEarlierReleasesBatchesCannotBeCompared() throws IOException {
         cluster.sql("CREATE TABLE untrailed (a INTEGER, b TEXT)");
         String file = longFileWithAnEmptyRow();
         begin("untrailed", file, Long.MAX_VALUE, true);
 
         assertThat(cluster.command("load", "untrailed", file, "--empty-rows", "keep")
-                        .out())
-                .contains("loaded 0 rows; an earlier release had loaded the rest, as its options read it");
+                        .err())
+                .contains("too long to compare", "Nothing was added");
         assertThat(rowsOf("SELECT count(*) FROM untrailed")).isEqualTo("[[16386]]");
     }
 
@@ -234,8 +234,8 @@ class WholeFilesTest {
     void anInterruptedLoadIsFinishedAfterAWidening() throws IOException {
         cluster.sql("CREATE TABLE widened (id INTEGER)");
         Path file = Path.of(write("i.csv", "id\n" + "1\n".repeat(50_000)));
-        LoadOptions options =
-                new LoadOptions(false, Level.REPLICATED, null, null, 0, null, Set.of(), List.of(), List.of());
+        LoadOptions options = new LoadOptions(
+                false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of());
         try (TidewaterClient client =
                         TidewaterClient.builder(cluster.nativeAddresses()).build();
                 Records records = Records.open(file, options, null)) {
@@ -334,8 +334,8 @@ class WholeFilesTest {
     /** Leaves what a load does that skips empty rows, and is killed after some batches. */
     private static void begin(String name, String path, long batches, boolean isOfAnEarlierRelease) throws IOException {
         Path file = Path.of(path);
-        LoadOptions options =
-                new LoadOptions(false, Level.REPLICATED, null, null, 0, false, Set.of(), List.of(), List.of());
+        LoadOptions options = new LoadOptions(
+                false, Level.REPLICATED, null, null, 0, null, null, false, Set.of(), List.of(), List.of());
         try (TidewaterClient client =
                 TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             Table table = client.table(name);

@@ -1,0 +1,16 @@
+# A quote and an inch mark swallowed the rows between them
+
+**Problem.** Tab-separated exports seldom quote. One note began with `"`, and 999 lines later another ended with `5"`. That is also a valid quoted field,
+so `load` wrote 2 rows of 1,001 and said nothing.
+
+| Option | Why not |
+|---|---|
+| Never honour quotes between tabs | Spreadsheets and pandas do quote there |
+| Ask at every field of several lines | It stops valid CSV with addresses or notes |
+| Ask if the lines have the header's width | Right for tabs and bars. With commas it stops `1,"Elm St¶Leeds, UK"` |
+| **The same, but with commas and semicolons a number or time must line up too** | Chosen, with `--quotes` for the answer |
+
+In a file of one column any line could be a row, so the load names those lines and goes on. A comma-separated file of nothing but text, whose writer
+does not quote, is still read by the standard.
+
+**Test.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`.
