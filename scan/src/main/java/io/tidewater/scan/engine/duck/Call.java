@@ -41,7 +41,7 @@ final class Call {
         this.request = request;
     }
 
-    static void serve(EngineSocket socket, Database database, Executor threads) throws IOException {
+    static void serve(EngineSocket socket, Database database, Executor threads, Executor yielding) throws IOException {
         Call call;
         try {
             call = new Call(socket, socket.readRequest());
@@ -50,7 +50,11 @@ final class Call {
             return;
         }
         threads.execute(call::listen);
-        call.answer(database);
+        if (call.request.isLong()) {
+            yielding.execute(() -> call.answer(database));
+        } else {
+            call.answer(database);
+        }
     }
 
     int newScan() {

@@ -1,6 +1,7 @@
 package io.tidewater.scan.engine.duck;
 
 import io.tidewater.scan.engine.EngineLauncher;
+import io.tidewater.scan.engine.LowPriority;
 import io.tidewater.scan.engine.wire.EngineSocket;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,6 +28,10 @@ public final class EngineMain {
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("engine-", 0).stackSize(STACK_BYTES).factory());
 
+    /** For long queries, and for the threads that any large statement is lent. */
+    private final Executor yielding = Executors.newCachedThreadPool(LowPriority.threadsOf(
+            Thread.ofPlatform().name("long-", 0).stackSize(STACK_BYTES).factory()));
+
     private EngineMain() {}
 
     public static void main(String[] arguments) throws IOException {
@@ -50,7 +55,7 @@ public final class EngineMain {
                     Long.parseLong(arguments[3]),
                     Integer.parseInt(arguments[4]),
                     Long.parseLong(arguments[5]),
-                    threads);
+                    yielding);
             try {
                 ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)
                         .bind(UnixDomainSocketAddress.of(socket), BACKLOG);
@@ -67,7 +72,7 @@ public final class EngineMain {
         try {
             EngineSocket socket = new EngineSocket(server.accept());
             threads.execute(() -> serveOne(server, database));
-            Call.serve(socket, database, threads);
+            Call.serve(socket, database, threads, yielding);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
