@@ -62,7 +62,7 @@ class StoredFormatTest {
         if (!file.slice(0, 4).equals(UTF_8.encode("TWAL"))) {
             return;
         }
-        assertThat(file.getInt(4)).isEqualTo(4);
+        assertThat(file.getInt(4)).isEqualTo(5);
         assertThat(file.getInt(28)).isEqualTo(crc(file.slice(0, 28)));
         for (int offset = 32; file.getInt(offset + 4) != 0; ) {
             int descriptor = file.getInt(offset + 4);

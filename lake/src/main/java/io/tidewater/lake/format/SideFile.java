@@ -16,8 +16,8 @@ import java.util.zip.CRC32C;
  */
 public enum SideFile {
     ROOT(0x54575254, 1), // TWRT
-    /** Format 1 differs only in having no tenures. */
-    STATE(0x54575354, 2), // TWST
+    /** Format 2 differs only in having no incarnations, and format 1 in having no tenures either. */
+    STATE(0x54575354, 3), // TWST
     LOANS(0x54574C4E, 1), // TWLN
     /** Only on nodes' disks. */
     VERSION(0x54575653, 1); // TWVS

@@ -98,7 +98,8 @@ public final class StateCodec {
             out.writeInt(tenure.generation());
             out.writeInt(tenure.holder());
             out.writeLong(tenure.firstSequence());
-            out.writeBoolean(tenure.mixed());
+            // Format 2 has a boolean here, whose two bytes are those of the numbers 0 and -1.
+            out.writeLong(tenure.mixed() ? ~tenure.incarnation() : tenure.incarnation());
         }
     }
 
@@ -109,7 +110,12 @@ public final class StateCodec {
         }
         Tenure[] tenures = new Tenure[-first];
         for (int at = 0; at < tenures.length; at++) {
-            tenures[at] = new Tenure(in.readInt(), in.readInt(), in.readLong(), in.readBoolean());
+            int generation = in.readInt();
+            int holder = in.readInt();
+            long firstSequence = in.readLong();
+            long incarnation = in.readLong();
+            boolean mixed = incarnation < 0;
+            tenures[at] = new Tenure(generation, mixed ? ~incarnation : incarnation, holder, firstSequence, mixed);
         }
         return List.of(tenures);
     }

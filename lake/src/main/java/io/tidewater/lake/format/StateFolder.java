@@ -114,6 +114,6 @@ public final class StateFolder {
         return 192
                 + 3L * producer.producer().length()
                 + (long) Long.BYTES * producer.batches().length
-                + 40L * producer.tenures().size();
+                + 48L * producer.tenures().size();
     }
 }

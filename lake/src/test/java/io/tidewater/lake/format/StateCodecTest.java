@@ -44,7 +44,7 @@ class StateCodecTest {
     void aProducerOfTheFirstFormatKeepsItsGenerationAndGainsTenures() {
         // Partition 0, no records, and one producer: "p", in generation 3, at sequence 5.
         byte[] first = {0, 0, 0, 0, 0, 0, 2, 2, 'p', 6, 10, 0};
-        Tenure opened = new Tenure(4, 77, 5, false);
+        Tenure opened = new Tenure(4, 2, 77, 5, false);
         ProducerState fenced = new ProducerState("p", 4, 5, new long[0], List.of(opened), "");
         byte[] second = StateCodec.encode(List.of(PartitionState.empty(0).withProducers(List.of(fenced))));
 
@@ -55,7 +55,16 @@ class StateCodecTest {
                 .producers()
                 .getFirst();
         assertThat(both.generation()).isEqualTo(4);
-        assertThat(both.tenures()).containsExactly(new Tenure(3, 0, 0, true), opened);
+        assertThat(both.tenures()).containsExactly(new Tenure(3, 0, 0, 0, true), opened);
+    }
+
+    @Test
+    void tenuresOfTheSecondFormatHaveNoIncarnation() {
+        // As above, with two tenures: a mixed one of generation 3, and generation 4 of holder 7 from sequence 5.
+        byte[] second = {0, 0, 0, 0, 0, 0, 2, 2, 'p', 3, 6, 0, 0, 1, 8, 14, 10, 0, 10, 0};
+
+        assertThat(StateCodec.decode(second).getFirst().producers().getFirst().tenures())
+                .containsExactly(new Tenure(3, 0, 0, 0, true), new Tenure(4, 0, 7, 5, false));
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.Tenure;
 import io.tidewater.spi.node.Metrics;
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -172,13 +173,21 @@ final class Sequencer {
     /** The sequence is taken, but the batch that the caller means may have lost it to another holder's. */
     private void judgeWritten(
             Leadership leadership, Writer writer, StatusRequest request, int generation, Call<WriteStatus> call) {
-        Tenure tenure = writer.producer.tenureOf(request.sequence());
+        Tenure tenure = new TenureArchive(leadership, request.producer(), writer.producer).tenureOf(request.sequence());
+        boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder();
         // A restore can lose the caller's fence, and its generation may then be given out again.
         boolean mayBeReissued = isRestoredSince(request.incarnation())
+                && tenure.incarnation() != request.incarnation()
                 && request.holder() != 0
                 && generation > 0
-                && tenure.holder() != request.holder();
-        if (tenure.generation() <= generation && !mayBeReissued) {
+                && !isCallers;
+        // No later incarnation takes the caller's attempts, whatever its generations are.
+        boolean followsRestore = request.incarnation() != 0 && tenure.incarnation() > request.incarnation();
+        if (request.generation() == null) {
+            reportWritten(leadership, writer, request, call);
+        } else if (followsRestore && !isCallers && !tenure.mixed()) {
+            reportFenced(leadership, writer, request, call);
+        } else if (tenure.generation() <= generation && !mayBeReissued) {
             reportWritten(leadership, writer, request, call);
         } else if (tenure.generation() > generation && !tenure.mixed()) {
             reportFenced(leadership, writer, request, call);
@@ -304,11 +313,16 @@ final class Sequencer {
                 : LogNode.notLeader(local.nodeId(), request.partition());
         if (refusal != null) {
             call.refuse(refusal);
-        } else if (leadership.append(
-                LogRecord.Kind.ROWS, position, origin, request.batch().bytes())) {
+        } else if (append(
+                leadership,
+                writer,
+                LogRecord.Kind.ROWS,
+                position,
+                origin,
+                request.batch().bytes())) {
             writer.lastRecord = replica.lastNumber();
             if (request.hasProducer()) {
-                writer.producer.wrote(origin, position, rows);
+                writer.producer.wrote(origin, local.wal().incarnation(), position, rows);
             }
             rowsWritten.add(rows);
             acknowledge(leadership, request, position, false, call);
@@ -346,12 +360,25 @@ final class Sequencer {
             return refusal;
         }
         Origin origin = new Origin(request.producer(), writer.producer.nextSequence(), generation, request.holder());
-        if (!leadership.append(LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {
+        if (!append(leadership, writer, LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {
             return admission.diskFull();
         }
-        writer.producer.fenced(origin);
+        writer.producer.fenced(origin, local.wal().incarnation());
         writer.lastRecord = replica.lastNumber();
         return null;
+    }
+
+    /** False if the disk is full. */
+    private boolean append(
+            Leadership leadership,
+            Writer writer,
+            LogRecord.Kind kind,
+            long position,
+            Origin origin,
+            MemorySegment batch) {
+        TenureArchive archive = new TenureArchive(leadership, origin.producer(), writer.producer);
+        return archive.makeRoomFor(origin, local.wal().incarnation())
+                && leadership.append(kind, position, origin, batch);
     }
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */

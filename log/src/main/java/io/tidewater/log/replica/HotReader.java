@@ -158,7 +158,7 @@ public final class HotReader {
             Ledger delta = Ledger.startingAt(part.partition(), part.from());
             for (Pinned record : part.records()) {
                 record.verify();
-                delta.apply(record.read());
+                delta.apply(record.read(), wal.incarnation());
             }
             deltas.add(delta.toState());
             rows.add(

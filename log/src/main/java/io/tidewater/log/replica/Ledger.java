@@ -34,7 +34,8 @@ final class Ledger {
         return to;
     }
 
-    void apply(LogRecord record) {
+    /** All records of a log are of one incarnation, since a restore starts from the catalog. */
+    void apply(LogRecord record, long incarnation) {
         if (!record.previous().equals(to)) {
             throw new IllegalStateException(
                     "A record of %s follows %s, not %s".formatted(record.partition(), record.previous(), to));
@@ -42,10 +43,11 @@ final class Ledger {
         LogRecord.Origin origin = record.origin();
         switch (record.kind()) {
             case START -> closeEpoch();
-            case FENCE -> producer(origin).fenced(origin);
+            case FENCE -> producer(origin).fenced(origin, incarnation);
+            case TENURES -> producer(origin).archived(origin, record.tenures());
             case ROWS -> {
                 if (!origin.producer().isEmpty()) {
-                    producer(origin).wrote(origin, record.position(), record.position() - to.position());
+                    producer(origin).wrote(origin, incarnation, record.position(), record.position() - to.position());
                 }
             }
         }

@@ -6,10 +6,14 @@ import static io.tidewater.core.batch.ColumnBatch.SHORT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.Tenure;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /**
  * A view of one record, which has the same bytes on every replica and on the wire. Numbers are little-endian.
@@ -36,7 +40,9 @@ public record LogRecord(MemorySegment bytes) {
         START,
         ROWS,
         /** Raises a producer's generation. Its sequence is the producer's next, and its checksum the holder that made it. */
-        FENCE
+        FENCE,
+        /** Stores a page of a producer's old tenures, which take the place of a batch, under the page's name. */
+        TENURES
     }
 
     /** Who wrote a record. The producer is empty for a start record, and for rows that came without one. */
@@ -107,6 +113,18 @@ public record LogRecord(MemorySegment bytes) {
 
     public ColumnBatch batch() {
         return new ColumnBatch(bytes.asSlice(bookmarkAt() + bookmarkBytes()));
+    }
+
+    /** What a record of {@link Kind#TENURES} has in place of a batch. */
+    public static MemorySegment bodyOf(List<Tenure> tenures) {
+        ByteBuf out = Unpooled.buffer();
+        Snapshot.writeTenures(tenures, out);
+        return MemorySegment.ofBuffer(out.nioBuffer());
+    }
+
+    List<Tenure> tenures() {
+        return Snapshot.readTenures(
+                Unpooled.wrappedBuffer(bytes.asSlice(bookmarkAt()).toArray(JAVA_BYTE)));
     }
 
     public int sizeBytes() {

@@ -54,6 +54,17 @@ public final class Producer {
         return Tenure.FIRST;
     }
 
+    /** The latest ones, oldest first. */
+    public List<Tenure> tenures() {
+        return tenures;
+    }
+
+    /** Generation 0 needs none until the cluster is restored, which keeps the many producers that never open their ID small. */
+    public boolean beginsTenure(LogRecord.Origin origin, long incarnation) {
+        return (origin.generation() > 0 || incarnation > 1)
+                && (tenures.isEmpty() ? Tenure.FIRST : tenures.getLast()).precedes(origin.generation(), incarnation);
+    }
+
     /** Who made the latest generation, or 0 if that is not known. */
     public int holder() {
         return tenureOf(nextSequence).holder();
@@ -80,13 +91,13 @@ public final class Producer {
         return new Original(batches[slot], (int) batches[slot + 1], (int) batches[slot + 2]);
     }
 
-    public void wrote(LogRecord.Origin origin, long position, long rows) {
+    public void wrote(LogRecord.Origin origin, long incarnation, long position, long rows) {
         if (count == REMEMBERED_BATCHES) {
             oldest = (oldest + 1) % REMEMBERED_BATCHES;
         } else if (3 * count++ == batches.length) {
             batches = Arrays.copyOf(batches, 3 * Math.min(2 * count - 1, REMEMBERED_BATCHES));
         }
-        enter(origin, 0);
+        enter(origin, incarnation, 0);
         if (!origin.bookmark().isEmpty()) {
             bookmark = origin.bookmark();
         }
@@ -97,9 +108,16 @@ public final class Producer {
         batches[slot + 2] = origin.checksum();
     }
 
-    public void fenced(LogRecord.Origin origin) {
-        enter(origin, origin.checksum());
+    public void fenced(LogRecord.Origin origin, long incarnation) {
+        enter(origin, incarnation, origin.checksum());
         nextSequence = origin.sequence();
+    }
+
+    /** Makes this a page of another producer's tenures, which end before the origin's sequence. */
+    public void archived(LogRecord.Origin origin, List<Tenure> page) {
+        generation = origin.generation();
+        nextSequence = origin.sequence();
+        tenures = page;
     }
 
     /** An estimate of the bytes that it wrote in the records after this one. */
@@ -126,10 +144,11 @@ public final class Producer {
         return new ProducerState(name, generation, nextSequence, ordered, tenures, bookmark);
     }
 
-    private void enter(LogRecord.Origin origin, int holder) {
-        if (origin.generation() > generation) {
+    private void enter(LogRecord.Origin origin, long incarnation, int holder) {
+        if (beginsTenure(origin, incarnation)) {
             generation = origin.generation();
-            tenures = Tenure.join(tenures, List.of(new Tenure(generation, holder, origin.sequence(), false)));
+            tenures = Tenure.join(
+                    tenures, List.of(new Tenure(generation, incarnation, holder, origin.sequence(), false)));
         }
     }
 

@@ -5,8 +5,8 @@ import java.util.Comparator;
 
 /** How much heap a node's producers may take. Owned by the log's thread. */
 public final class ProducerBudget {
-    /** A snapshot holds those on the heap, and must fit in one message at up to 1,950 bytes for each. */
-    private static final int MAX_FOR_ONE_REPLICA = 28_672;
+    /** A snapshot holds those on the heap, and must fit in one message at up to 2,400 bytes for each. */
+    private static final int MAX_FOR_ONE_REPLICA = 23_552;
 
     /** Writing more shelves than this in one step would show in acknowledgments. */
     private static final int SHELVES_PER_STEP = 32;

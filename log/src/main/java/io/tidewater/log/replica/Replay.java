@@ -108,7 +108,7 @@ public final class Replay {
                 && ledger.to().recordNumber() < Math.min(committed, index.lastNumber())
                 && index.contains(ledger.to())) {
             long next = ledger.to().recordNumber() + 1;
-            ledger.apply(new LogRecord(wal.read(index.location(next), index.sizeBytes(next))));
+            ledger.apply(new LogRecord(wal.read(index.location(next), index.sizeBytes(next))), wal.incarnation());
         }
     }
 

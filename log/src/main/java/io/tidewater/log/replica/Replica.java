@@ -274,7 +274,7 @@ public final class Replica {
         for (long number = committed + 1; number <= through; number++) {
             LogRecord record = read(number);
             if (number > ledger.to().recordNumber()) {
-                ledger.apply(record);
+                ledger.apply(record, wal.incarnation());
             }
             uncommittedBytes -= record.sizeBytes();
         }

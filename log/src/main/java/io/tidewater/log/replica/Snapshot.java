@@ -22,8 +22,9 @@ import java.util.List;
  * i64 table ID | i32 partition | i32 moved records | mark durable | mark applied | i32 n | n * i64 epoch end | i32 producers
  * i64 lineage | u8 has shelves     (after the producers; not before format 3)
  * each producer: u16 n | n bytes of name | i32 generation | i64 next sequence | u8 n | n * (i64 position | i32 rows | i32 checksum)
- *                if the top bit of the last n is set: u8 n | n * (i32 generation | i32 holder | i64 first sequence | u8 mixed)
+ *                if the top bit of the last n is set: u8 n | n * tenure
  *                if its next bit is set: u16 n | n bytes of bookmark
+ * each tenure:   i32 generation | i32 holder | i64 first sequence | u8 flags, 1 for mixed | with flag 2: i64 incarnation
  * each mark:     i64 record number | i64 position
  * </pre>
  *
@@ -37,6 +38,8 @@ public record Snapshot(
 
     private static final int HAS_TENURES = 0x80;
     private static final int HAS_BOOKMARK = 0x40;
+    private static final int IS_MIXED = 0x01;
+    private static final int HAS_INCARNATION = 0x02;
 
     public static Snapshot decode(MemorySegment bytes) {
         ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(JAVA_BYTE));
@@ -82,10 +85,25 @@ public record Snapshot(
         return new ProducerState(name, generation, nextSequence, batches, tenures, bookmark);
     }
 
-    private static List<Tenure> readTenures(ByteBuf in) {
+    static List<Tenure> readTenures(ByteBuf in) {
         Tenure[] tenures = new Tenure[in.readUnsignedByte()];
-        Arrays.setAll(tenures, _ -> new Tenure(in.readIntLE(), in.readIntLE(), in.readLongLE(), in.readBoolean()));
+        Arrays.setAll(tenures, _ -> {
+            int generation = in.readIntLE();
+            int holder = in.readIntLE();
+            long firstSequence = in.readLongLE();
+            int flags = in.readUnsignedByte();
+            long incarnation = (flags & HAS_INCARNATION) == 0 ? 0 : in.readLongLE();
+            return new Tenure(generation, incarnation, holder, firstSequence, (flags & IS_MIXED) != 0);
+        });
         return List.of(tenures);
+    }
+
+    static void writeTenures(List<Tenure> tenures, ByteBuf out) {
+        out.writeByte(tenures.size());
+        for (Tenure tenure : tenures) {
+            out.writeIntLE(tenure.generation()).writeIntLE(tenure.holder()).writeLongLE(tenure.firstSequence());
+            out.writeByte(HAS_INCARNATION | (tenure.mixed() ? IS_MIXED : 0)).writeLongLE(tenure.incarnation());
+        }
     }
 
     private static String readText(ByteBuf in) {
@@ -104,11 +122,7 @@ public record Snapshot(
             out.writeLongLE(batches[at]).writeIntLE((int) batches[at + 1]).writeIntLE((int) batches[at + 2]);
         }
         if (!tenures.isEmpty()) {
-            out.writeByte(tenures.size());
-        }
-        for (Tenure tenure : tenures) {
-            out.writeIntLE(tenure.generation()).writeIntLE(tenure.holder());
-            out.writeLongLE(tenure.firstSequence()).writeBoolean(tenure.mixed());
+            writeTenures(tenures, out);
         }
         if (bookmark.length > 0) {
             out.writeShortLE(bookmark.length).writeBytes(bookmark);

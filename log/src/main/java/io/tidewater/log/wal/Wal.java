@@ -81,10 +81,16 @@ public final class Wal {
 
     /** Reads back earlier runs' entries, all of which are then synced. Call it once, before anything else. */
     public void replay(WalScan.Visitor visitor) {
-        WalScan.run(disk, pool, this::adopt, visitor);
+        WalScan.run(
+                disk,
+                pool,
+                segment -> {
+                    incarnation = segment.header.incarnation();
+                    adopt(segment);
+                },
+                visitor);
         for (Segment segment : segments) {
             sizeBytes += segment.capacity();
-            incarnation = segment.header.incarnation();
             end = location(segment.number(), segment.end);
         }
         synced = end;

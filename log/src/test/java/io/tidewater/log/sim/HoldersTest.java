@@ -17,9 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Several holders of one producer ID. {@link Promises} sees to it that what a holder is told stays true. */
 class HoldersTest {
@@ -41,24 +44,91 @@ class HoldersTest {
     }
 
     @Test
-    void whatNeitherTheStateNorARecordTellsIsUnknown() {
+    void everyBatchIsSettledAfterAnyNumberOfTakeoversThroughFailoversRestartsAndRestores() {
         Scene scene = new Scene(1);
-        for (int batch = 0; batch < 40; batch++) {
+        int batches = 0;
+        for (int round = 0; round < 6; round++) {
+            for (int takeover = 0; takeover < 45; takeover++, batches++) {
+                // Some generations come from a fence, and others from a write that claims them.
+                if (batches % 2 == 0) {
+                    status(scene, batches, batches);
+                }
+                write(scene, scene.world.promises.newWrite(0, ID, batches, 1), batches + 1, 0);
+            }
+            switch (round % 3) {
+                case 0 -> scene.controller.elect(0, "n" + (round + 1) % 3);
+                case 1 -> restart(scene, () -> {});
+                default -> restore(scene, round);
+            }
+            scene.settle();
+            for (int batch = 0; batch < batches; batch++) {
+                assertThat(status(scene, batch, batch).value().written()).isFalse();
+                assertThat(status(scene, batch, batch + 1).value().written()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void takeoversThatOutrunReplicationAreAllRemembered() {
+        Scene scene = new Scene(1);
+        List<Reply<WriteAck>> acks = new ArrayList<>();
+        for (int batch = 0; batch < 150; batch++) {
+            Write write = scene.world.promises.newWrite(0, ID, batch, 1);
+            scene.requests.write(scene.world.leader(0), write, batch + 1, Level.REPLICATED, acks::add);
+        }
+        scene.until(() -> acks.size() == 150);
+        assertThat(acks).allMatch(ack -> ack.problem() == null);
+        restore(scene, 1);
+
+        for (int batch = 0; batch < 150; batch++) {
+            assertThat(status(scene, batch, batch).value().written()).isFalse();
+            assertThat(status(scene, batch, batch + 1).value().written()).isTrue();
+        }
+    }
+
+    /** The rival is a holder that gets the lost generation again, or a plain writer that goes on under generation 0. */
+    @ParameterizedTest
+    @CsvSource({"7, 1", "0, 1", "7, 0", "0, 0"})
+    void aBatchFromAfterARestoreIsNotThatOfACallerFromBefore(int holder, int rivalsGeneration) {
+        Scene scene = new Scene(1);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
+        awaitDurable(scene);
+        scene.lake.seals = _ -> false;
+        WriteStatus lost = status(scene, opening(holder)).value();
+        restart(scene, () -> scene.controller.restore(5_000));
+        scene.lake.seals = _ -> true;
+        if (rivalsGeneration > 0) {
+            assertThat(status(scene, opening(8)).value().generation()).isEqualTo(lost.generation());
+        }
+        write(scene, scene.world.promises.newWrite(0, ID, 1, 1), rivalsGeneration, 0);
+        restore(scene, 2);
+
+        IntFunction<Boolean> isWritten = batch -> status(
+                        scene, new StatusRequest(TABLE, ID, batch, batch, holder, lost.incarnation(), null, 700))
+                .value()
+                .written();
+        assertThat(isWritten.apply(0)).as("sequence 0 under generation 0").isTrue();
+        assertThat(isWritten.apply(1))
+                .as("sequence 1 under the lost generation")
+                .isFalse();
+    }
+
+    @Test
+    void whatAnEarlierReleaseDidNotStoreIsUnknownAndAllLaterBatchesAreSettled() {
+        Scene scene = new Scene(1);
+        for (int batch = 0; batch < 90; batch++) {
             write(scene, scene.world.promises.newWrite(0, ID, batch, 1), batch + 1, 0);
+            if (batch == 7) {
+                awaitDurable(scene);
+                restart(scene, () -> {
+                    scene.lake.forgetTenures();
+                    scene.controller.restore(5_000);
+                });
+            }
         }
 
-        assertThat(status(scene, 3, 3).value().written()).as("by its record").isFalse();
-        assertThat(status(scene, 3, 4).value().written()).as("by its record").isTrue();
-
-        scene.until(() -> scene.lake.durable(TABLE).getFirst().to().recordNumber() > 40);
-        scene.world.nodes.forEach(SimNode::kill);
-        scene.scheduler.runFor(1_000);
-        scene.controller.restore(5_000);
-        scene.world.nodes.forEach(SimNode::start);
-        scene.settle();
-
         assertThat(status(scene, 3, 1).problem().outcome()).isEqualTo(Outcome.UNKNOWN);
-        assertThat(status(scene, 3, 40).value().written()).isTrue();
+        assertThat(status(scene, 3, 8).value().written()).isTrue();
         assertThat(status(scene, 8, 8).value().written()).isFalse();
         assertThat(status(scene, 8, 9).value().written()).isTrue();
     }
@@ -83,6 +153,29 @@ class HoldersTest {
         assertThat(reply.is(ErrorCode.UNAVAILABLE)).isTrue();
         Reply<WriteStatus> status = scene.ask(listener -> scene.requests.status(scene.node(0), first, 0, listener));
         assertThat(status.is(ErrorCode.UNAVAILABLE)).isTrue();
+    }
+
+    private static StatusRequest opening(int holder) {
+        return new StatusRequest(TABLE, ID, StatusRequest.UNUSED_SEQUENCE, 0, holder, 0, null, 700);
+    }
+
+    private static void awaitDurable(Scene scene) {
+        long replicated = scene.world.leader(0).log().prove(TABLE).getFirst().replicated();
+        scene.until(() -> scene.lake.durable(TABLE).getFirst().to().position() == replicated);
+    }
+
+    /** Loses every disk, but no row. */
+    private static void restore(Scene scene, int number) {
+        awaitDurable(scene);
+        restart(scene, () -> scene.controller.restore(5_000 * number));
+    }
+
+    private static void restart(Scene scene, Runnable meanwhile) {
+        scene.world.nodes.forEach(SimNode::kill);
+        scene.scheduler.runFor(1_000);
+        meanwhile.run();
+        scene.world.nodes.forEach(SimNode::start);
+        scene.settle();
     }
 
     private static Reply<WriteStatus> status(Scene scene, long sequence, int generation) {
@@ -245,6 +338,9 @@ class HoldersTest {
                 StatusRequest request =
                         new StatusRequest(TABLE, ID, sequence, generation, number, incarnation, null, 700);
                 Reply<WriteStatus> reply = send(() -> status(scene, request));
+                if (reply != null && reply.is(ErrorCode.FENCED)) {
+                    throw new AssertionError("A status call did not settle: " + reply.problem());
+                }
                 return reply == null ? null : reply.value();
             }
 

@@ -4,6 +4,7 @@ import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.log.ProducerState;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.Unsealed;
 import java.util.ArrayList;
@@ -52,6 +53,13 @@ public final class ModelLake implements Lake {
     @Override
     public List<PartitionState> durable(long tableId) {
         return List.copyOf(catalog);
+    }
+
+    /** Makes the producers as releases before 0.4.0 stored them. */
+    void forgetTenures() {
+        catalog.replaceAll(state -> state.withProducers(state.producers().stream()
+                .map(one -> new ProducerState(one.producer(), one.generation(), one.nextSequence(), one.batches()))
+                .toList()));
     }
 
     private void seal(SimNode node) {

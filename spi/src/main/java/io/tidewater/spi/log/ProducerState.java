@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param batches three numbers for each remembered batch, oldest first: its last position, rows and checksum. They end
  *     at sequence {@code nextSequence - 1}
- * @param tenures oldest first. The last is that of {@code generation}, unless that is 0
+ * @param tenures oldest first. The last is that of {@code generation}. Generation 0 may have none
  * @param bookmark that of the latest batch that had one, or empty
  */
 public record ProducerState(

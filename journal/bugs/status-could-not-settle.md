@@ -1,0 +1,41 @@
+# A status call could not settle a write after many takeovers, or after a restore
+
+**Found by** independent testers (models), on running nodes. The promise is that a status call settles any uncertain write.
+
+**How it showed.** Both gave `FENCED` with outcome `unknown`, for good.
+
+1. An ID was opened and used 40 more times, and the batch left the log. [Only 34 tenures were kept](103-status-of-another-holders-batch.md).
+2. A restore lost a holder's fence, and the next holder got the same generation and used the sequence. Without a `holder` the answer was even `written`.
+
+## The restore
+
+A tenure now names its incarnation, and a restore begins a new one even under the same generation. An attempt that names an incarnation lands in no other, so a batch of a later one is not the caller's.
+Records needed no new field: all those in a WAL are of the incarnation in its segments' headers.
+
+| Option | Why not |
+|---|---|
+| Say `not_written` if the tenure has another holder | A program that stores its generation and draws a new holder on restart would hear that of its own batch, and double it. A plain writer has no holder at all |
+| Note only the incarnation in which a generation began | A plain writer goes on under its old generation after the restore |
+| Let generations leap at a restore | They have 30 bits, and a plain writer still has 0 |
+
+**A wrong guess.** At first every producer had a tenure, generation 0 too, for one rule without exceptions. That is 26 bytes more on about 60 for each idle producer, and seed 229 of `SimulationTest` failed its bound on a trimmed log.
+Generation 0 now has none until the cluster has been restored.
+
+## The takeovers
+
+Every tenure that wrote a batch is kept. The leader copies closed ones to pages of 32, each stored as a producer under a name that no client can spell. Shelves, snapshots, catching up, seals, checkpoints and backups then carry pages with no new code, and an idle page takes no heap.
+
+| Option | Why not |
+|---|---|
+| No limit on a producer's list | A job that opens its ID each minute adds 500,000 a year, 24 MB of heap, and each join, shelf and snapshot copies them all |
+| Spill where lists are joined | That happens in five places, and a page hashes to another shelf than its producer |
+| Let each replica derive pages from the records | Applying a record must not read the disk, so it does not know the previous generation, or how many there were |
+| Keep old tenures only in the store | A status call must work in an outage |
+
+The count of pages is stored nowhere, which leaves the producer's format alone. Doubling and bisecting finds a page in about 2 log2(pages) shelf reads, or 30 for a million takeovers. Only a takeover of an ID with over 32 tenures, or a status call about a merged one, pays that.
+
+**Cost.** 25 bytes of disk on each replica for each takeover that writes, for good. Log format 5 and state format 3; earlier ones are read as they are. A snapshot must fit one message, so one replica's producers on the heap fall from 28,672 to 23,552.
+
+**What is left.** What releases up to 0.4.0 merged or never stored cannot be recovered. A caller that names no incarnation cannot be told from the holder that got its generation again after a restore.
+
+**Tests.** `HoldersTest`: four scenes, and its seeded runs now fail on any `unknown`. `StoredProducerTest` and `StateCodecTest` read the old formats.
