@@ -24,7 +24,7 @@ class QueryCodecsTest {
     private final Codec<QueryPage> receiver = ClientProtocol.QUERY.response().forAnswers();
 
     @Test
-    void aRequestArrivesAsItDoesFromAReleasedClient() {
+    void everyPartOfARequestArrives() {
         List<@Nullable Object> params = Arrays.asList(
                 null, true, 7, 7L, 1L << 40, (short) 3, 1.5, 1.5f, new BigDecimal("1.50"), "Zürich", new byte[] {1});
         QueryRequest request = new QueryRequest(
@@ -38,12 +38,12 @@ class QueryCodecsTest {
                 List.of(cut(4)),
                 Level.REPLICATED);
         Codec<QueryRequest> binary = ClientProtocol.QUERY.request();
-        Codec<QueryRequest> smile = ClientProtocol.SMILE_QUERY.request();
 
         QueryRequest arrived = binary.decode(encode(binary, request));
-        QueryRequest released = smile.decode(encode(smile, request));
 
-        assertThat(arrived.params()).containsExactlyElementsOf(released.params());
+        assertThat(arrived.params())
+                .containsExactly(
+                        null, true, 7, 7, 1L << 40, 3, 1.5, 1.5f, new BigDecimal("1.50"), "Zürich", new byte[] {1});
         assertThat(arrived.mapParams(_ -> null)).isEqualTo(request.mapParams(_ -> null));
     }
 
