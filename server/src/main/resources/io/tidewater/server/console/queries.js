@@ -3,8 +3,6 @@
 import { poll } from "./api.js";
 import { byId, duration, element, table } from "./dom.js";
 
-const MAX_LETTERS = 120;
-
 function cancelButton(id) {
   const button = element("button", "quiet", "Cancel");
   button.addEventListener("click", async () => {
@@ -19,10 +17,11 @@ function cancelButton(id) {
   return button;
 }
 
-function statement(sql) {
-  const letters = [...sql];
-  const shown = letters.length > MAX_LETTERS ? `${letters.slice(0, MAX_LETTERS).join("")}…` : sql;
-  return Object.assign(element("code", "", shown), { title: sql });
+/** The whole text shows under the pointer. */
+function clipped(tag, text, maxLetters) {
+  const letters = [...text];
+  const shown = letters.length > maxLetters ? `${letters.slice(0, maxLetters).join("")}…` : text;
+  return Object.assign(element(tag, "", shown), { title: text });
 }
 
 export async function refreshQueries() {
@@ -33,12 +32,12 @@ export async function refreshQueries() {
     duration(query.elapsed_ms),
     query.node_id,
     query.principal,
-    statement(query.sql),
-    query.error ?? query.waited_for ?? "",
+    clipped("span", query.error ?? query.waited_for ?? "", 40),
+    clipped("code", query.sql, 80),
   ]);
   byId("queries").replaceChildren(
     rows.length
-      ? table(["", "state", "took", "node", "caller", "statement", "longest wait, or error"], rows)
+      ? table(["", "state", "took", "node", "caller", "longest wait, or error", "statement"], rows)
       : element("p", "", "None is running, and none has lately taken over 50 ms."),
   );
 }
