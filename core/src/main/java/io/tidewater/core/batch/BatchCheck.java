@@ -14,9 +14,9 @@ import java.util.function.IntPredicate;
 /** The gate that every batch passes before it is sequenced. What it lets through, every later stage can read. */
 public final class BatchCheck {
     /** Years 1 to 9999, which every Iceberg reader can represent. */
-    private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    public static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
 
-    private static final long END_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
+    public static final long END_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 
     private BatchCheck() {}

@@ -7,6 +7,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -220,7 +221,7 @@ final class ArrowRows {
             when column.column().type().widthBytes() == 0 -> column.addBytes(MemorySegment.ofArray(variable.get(row)));
             case VariableWidthFieldVector variable -> {
                 char[] text = new String(variable.get(row), UTF_8).toCharArray();
-                TextValues.parseInto(column, text, 0, text.length);
+                TextParser.parseInto(column, text, 0, text.length);
             }
             default ->
                 throw new IllegalArgumentException("Arrow's %s is not a %s"

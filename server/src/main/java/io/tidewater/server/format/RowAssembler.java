@@ -8,6 +8,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.io.FilterInputStream;
@@ -123,7 +124,7 @@ public final class RowAssembler {
 
     public void addText(ColumnBuilder column, char[] text, int offset, int length) {
         try {
-            TextValues.parseInto(column, text, offset, length);
+            TextParser.parseInto(column, text, offset, length);
         } catch (IllegalArgumentException e) {
             throw invalidValue(column, String.valueOf(e.getMessage()));
         }

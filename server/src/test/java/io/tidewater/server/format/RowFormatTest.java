@@ -11,6 +11,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.IsoTime;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.Column;

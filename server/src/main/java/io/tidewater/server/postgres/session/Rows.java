@@ -5,6 +5,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.format.TextValues;
@@ -168,7 +169,7 @@ final class Rows {
                     converted.column(0).addNull();
                 } else {
                     char[] text = TextValues.format(actual, each).toCharArray();
-                    TextValues.parseInto(converted.column(0), text, 0, text.length);
+                    TextParser.parseInto(converted.column(0), text, 0, text.length);
                 }
             }
         } catch (IllegalArgumentException _) {

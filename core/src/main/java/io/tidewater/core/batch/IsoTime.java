@@ -1,4 +1,4 @@
-package io.tidewater.server.format;
+package io.tidewater.core.batch;
 
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -9,7 +9,7 @@ import java.time.Year;
  * Reads and writes ISO 8601 dates and times. It is here because {@code DateTimeFormatter} costs more for each
  * value than the whole rest of a row.
  */
-final class IsoTime {
+public final class IsoTime {
     private final char[] text;
     private final int end;
     private int next;
@@ -32,7 +32,7 @@ final class IsoTime {
      * Microseconds since 1970 of {@code 2027-01-05T14:30:00.25+01:00}. A space may stand for the T. Without an offset
      * the time is UTC, and digits beyond the microsecond are dropped.
      */
-    static long parseTimestamp(char[] text, int start, int end) {
+    public static long parseTimestamp(char[] text, int start, int end) {
         IsoTime reader = new IsoTime(text, start, end);
         long micros = reader.date() * 86_400_000_000L;
         if (reader.skip('T') || reader.skip(' ') || reader.skip('t')) {
@@ -43,7 +43,7 @@ final class IsoTime {
     }
 
     /** As {@code DateTimeFormatter.ISO_LOCAL_DATE_TIME} writes it: always with seconds, and no zeros after them. */
-    static String format(LocalDateTime time) {
+    public static String format(LocalDateTime time) {
         String text = time.toString();
         if (time.getNano() == 0) {
             return time.getSecond() == 0 ? text + ":00" : text;
