@@ -171,6 +171,19 @@
   </build>
 
   <profiles>
+    <!-- bin/tidewater passes -Dlib, so that its first start does not download Kafka. -->
+    <profile>
+      <id>kafka</id>
+      <activation>
+        <property>
+          <name>!lib</name>
+        </property>
+      </activation>
+      <modules>
+        <module>kafka/runtime</module>
+        <module>kafka</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code, NullAway on source, and the format check. -Dquick leaves them out. -->
     <profile>
       <id>lint</id>

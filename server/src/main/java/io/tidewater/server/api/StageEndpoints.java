@@ -3,7 +3,10 @@ package io.tidewater.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
@@ -12,6 +15,7 @@ import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -39,6 +43,22 @@ public final class StageEndpoints {
         routes.add("GET", "/v1/tables/*/watermarks/stream", this::follow);
         routes.add("POST", "/v1/wait", (exchange, _) -> await(exchange));
         routes.add("POST", "/v1/progress", (exchange, _) -> progress(exchange));
+        routes.add("POST", "/v1/tables/*/kafka-token", this::kafkaToken);
+    }
+
+    private void kafkaToken(Exchange exchange, List<String> names) throws IOException {
+        Arguments arguments = Arguments.ofBody(exchange, "topic", "partition", "offset", "prefix", "principal");
+        KafkaOffset record = new KafkaOffset(
+                arguments.text("topic"),
+                (int) arguments.number("partition", Integer.MAX_VALUE),
+                arguments.number("offset", Long.MAX_VALUE),
+                arguments.has("prefix") ? arguments.text("prefix") : KafkaBookmark.DEFAULT_PREFIX,
+                arguments.has("principal") ? arguments.text("principal") : null);
+        var request = new KafkaOffset.Request(
+                names.getFirst(), record, arguments.deadline().remainingMillis());
+        Token token = KafkaTokens.await(services, request, exchange.access(), exchange.whenAbandoned())
+                .join();
+        Json.send(exchange, 200, Json.object().put("token", token.toString()));
     }
 
     private void progress(Exchange exchange) throws IOException {

@@ -1,0 +1,37 @@
+package io.tidewater.core;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the Kafka sink stores with each batch, as {@code kafka:NEXT_OFFSET:TOPIC_ID:CONNECTOR}.
+ *
+ * @param nextOffset every record below it is in this batch or an earlier one, or gave no row
+ * @param topicId Kafka's, which tells a topic from an earlier one of the same name
+ * @param connector a checksum of the name of the connector that wrote the batch
+ */
+public record KafkaBookmark(long nextOffset, String topicId, String connector) {
+    public static final String DEFAULT_PREFIX = "kafka";
+
+    private static final Pattern FORMAT = Pattern.compile("kafka:(\\d{1,19}):([^:]+):([^:]+)");
+
+    /** The ID of the producer that writes a topic partition's records. */
+    public static String producerId(String prefix, String topic, int partition) {
+        return prefix + ":" + topic + ":" + partition;
+    }
+
+    /** Empty if there is no bookmark, or the sink did not write it. */
+    public static Optional<KafkaBookmark> parse(@Nullable String text) {
+        return Optional.ofNullable(text)
+                .map(FORMAT::matcher)
+                .filter(Matcher::matches)
+                .map(parts -> new KafkaBookmark(Long.parseLong(parts.group(1)), parts.group(2), parts.group(3)));
+    }
+
+    @Override
+    public String toString() {
+        return "kafka:" + nextOffset + ":" + topicId + ":" + connector;
+    }
+}

@@ -1,0 +1,25 @@
+package io.tidewater.kafka;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** What the sink needs to know of Kafka, and Connect does not tell a task. No call blocks. */
+interface Brokers extends AutoCloseable {
+    /** A partition has the offsets from {@code start} to below {@code end}, with gaps. */
+    record Log(String topicId, long start, long end) {}
+
+    Map<TopicPartition, CompletableFuture<Log>> describe(Set<TopicPartition> partitions);
+
+    /** What the connector's consumer group has committed. */
+    CompletableFuture<Optional<OffsetAndMetadata>> committed(TopicPartition partition);
+
+    /** Reads to find an offset below which there is no record from this one on, as behind a transaction's last. */
+    CompletableFuture<Long> emptyUntil(TopicPartition partition, long offset);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,45 @@
+package io.tidewater.kafka;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * What a bookmark cannot say, since it comes only with rows. It is committed to Kafka as the offset's metadata, and stays true
+ * whatever Tidewater loses: if the bookmark is {@code written}, reading can go on at {@code next}.
+ *
+ * @param tableId {@link #NO_TABLE} until there is one
+ * @param origin where reading began, and begins again if a restore loses every batch
+ * @param written a bookmark's next offset, or {@link #NOTHING}
+ * @param next the offsets from {@code written}, or else from {@code origin}, to below this one gave no rows
+ */
+record Checkpoint(long tableId, String topicId, long origin, long written, long next) {
+    static final long NO_TABLE = 0;
+    static final long NOTHING = -1;
+
+    private static final Pattern FORMAT = Pattern.compile("tidewater:(-?\\d+):([^:]+):(\\d+):(-?\\d+):(\\d+)");
+
+    /** Empty for a commit that the sink did not make, such as an operator's. */
+    static Optional<Checkpoint> of(OffsetAndMetadata commit) {
+        return Optional.of(FORMAT.matcher(commit.metadata()))
+                .filter(Matcher::matches)
+                .map(parts -> new Checkpoint(
+                        Long.parseLong(parts.group(1)),
+                        parts.group(2),
+                        Long.parseLong(parts.group(3)),
+                        Long.parseLong(parts.group(4)),
+                        Long.parseLong(parts.group(5))));
+    }
+
+    Checkpoint at(long newWritten, long newNext) {
+        return new Checkpoint(tableId, topicId, origin, newWritten, newNext);
+    }
+
+    /** In place of an offset beyond what its consumer has given, Connect would commit one of its own without metadata. */
+    OffsetAndMetadata toCommit(long consumed) {
+        return new OffsetAndMetadata(
+                Math.min(next, consumed),
+                "tidewater:" + tableId + ":" + topicId + ":" + origin + ":" + written + ":" + next);
+    }
+}

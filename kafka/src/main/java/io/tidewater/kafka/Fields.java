@@ -1,0 +1,51 @@
+package io.tidewater.kafka;
+
+import java.util.Map;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the named values of a record, whether its converter gave a schema or not. */
+final class Fields {
+    interface Visitor {
+        void visit(String name, @Nullable Schema schema, @Nullable Object value);
+    }
+
+    private Fields() {}
+
+    /** @param keyColumn the name that the record's key goes by, or empty to leave it out */
+    static void ofRecord(SinkRecord record, String keyColumn, Visitor visitor) {
+        if (record.value() == null) {
+            throw new DataException("It is a tombstone. To skip those, set %s=ignore".formatted(SinkConfig.TOMBSTONES));
+        }
+        ofValue(record.valueSchema(), record.value(), visitor);
+        if (!keyColumn.isEmpty()) {
+            visitor.visit(keyColumn, record.keySchema(), record.key());
+        }
+    }
+
+    static void ofValue(@Nullable Schema schema, Object value, Visitor visitor) {
+        switch (value) {
+            case Map<?, ?> map -> {
+                Schema ofValues = schema == null ? null : schema.valueSchema();
+                map.forEach((name, inner) -> visitor.visit(String.valueOf(name), ofValues, inner));
+            }
+            case Struct struct -> {
+                for (Field field : struct.schema().fields()) {
+                    // Struct.get would turn a null that the source meant into the field's default.
+                    Object inner = field.schema().isOptional() && field.schema().defaultValue() != null
+                            ? struct.getWithoutDefault(field.name())
+                            : struct.get(field);
+                    visitor.visit(field.name(), field.schema(), inner);
+                }
+            }
+            default ->
+                throw new DataException(
+                        "Its value is a %s, which has no fields. Check value.converter, or name it with the transform HoistField"
+                                .formatted(value.getClass().getSimpleName()));
+        }
+    }
+}

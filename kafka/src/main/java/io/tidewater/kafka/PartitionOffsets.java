@@ -1,0 +1,165 @@
+package io.tidewater.kafka;
+
+import io.tidewater.core.KafkaBookmark;
+import io.tidewater.kafka.Brokers.Log;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where one partition starts, which records are new, and how far they may be written and committed. It does no I/O, and
+ * lasts for one hold on the producer ID.
+ *
+ * <p>Compaction, transactions and filters leave gaps in offsets, and so does a consumer that jumps over what retention removed.
+ * Nothing beyond a gap is <em>trusted</em> until the brokers have said, after it was seen, that the log still starts before it.
+ */
+final class PartitionOffsets {
+    private static final long NONE = Long.MAX_VALUE;
+
+    /** How far reading had come when the brokers were asked, and the first gap that their answer must explain. */
+    record Question(long next, long gap) {}
+
+    private final TopicPartition partition;
+    private Checkpoint checkpoint;
+    private long next;
+    /** The first gap that no answer has explained. */
+    private long gap = NONE;
+    /** The first gap since the latest question. */
+    private long laterGap = NONE;
+
+    private PartitionOffsets(TopicPartition partition, Checkpoint checkpoint) {
+        this.partition = partition;
+        this.checkpoint = checkpoint;
+        this.next = checkpoint.next();
+    }
+
+    /**
+     * Goes on from the bookmark. Kafka's committed offset counts only if it is an operator's, and then only where there is no
+     * bookmark or Kafka has lost the records after it.
+     *
+     * @param log as it was after the bookmark was read
+     * @param fromEnd whether a partition with no past starts at the log's end
+     */
+    static PartitionOffsets resume(
+            TopicPartition partition,
+            long tableId,
+            @Nullable KafkaBookmark bookmark,
+            Optional<OffsetAndMetadata> committed,
+            Log log,
+            boolean fromEnd) {
+        if (bookmark != null && !bookmark.topicId().equals(log.topicId())) {
+            throw madeAgain(partition, bookmark.topicId(), log);
+        }
+        Optional<Checkpoint> earlier = committed
+                .flatMap(Checkpoint::of)
+                .filter(own -> own.topicId().equals(log.topicId()))
+                .filter(own -> own.tableId() == tableId || own.tableId() == Checkpoint.NO_TABLE);
+        Optional<Long> chosen =
+                committed.filter(commit -> Checkpoint.of(commit).isEmpty()).map(OffsetAndMetadata::offset);
+        long written = bookmark == null ? Checkpoint.NOTHING : bookmark.nextOffset();
+        long origin = earlier.map(Checkpoint::origin)
+                .or(() -> chosen.filter(_ -> bookmark == null))
+                .orElse(fromEnd && bookmark == null ? log.end() : log.start());
+        long next = earlier.filter(own -> own.written() == written)
+                .map(Checkpoint::next)
+                .orElse(bookmark == null ? origin : written);
+        if (next < log.start()) {
+            long lostFrom = next;
+            next = chosen.filter(offset -> offset >= log.start()).orElseThrow(() -> lost(partition, lostFrom, log));
+        }
+        var offsets = new PartitionOffsets(partition, new Checkpoint(tableId, log.topicId(), origin, written, next));
+        offsets.onAnswer(offsets.ask(), log);
+        return offsets;
+    }
+
+    /** The lowest offset that is new. */
+    long next() {
+        return next;
+    }
+
+    /** A batch may be sent if its bookmark is no higher. */
+    long trusted() {
+        return Math.min(next, gap);
+    }
+
+    /** What is replicated. */
+    Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    /** A new record has become a row, or was reported. */
+    void take(long offset) {
+        skipTo(offset);
+        next = offset + 1;
+    }
+
+    /** The consumer has come this far with nothing more for the sink. */
+    void skipTo(long offset) {
+        if (offset > next) {
+            gap = Math.min(gap, next);
+            laterGap = Math.min(laterGap, next);
+            next = offset;
+        }
+    }
+
+    /** One question is open at a time. One that gets no answer is simply asked again. */
+    Question ask() {
+        laterGap = NONE;
+        return new Question(next, gap);
+    }
+
+    /** @throws ConnectException if the log is not the one that was being read, or has lost records that were not read */
+    void onAnswer(Question question, Log log) {
+        if (!log.topicId().equals(checkpoint.topicId())) {
+            throw madeAgain(partition, checkpoint.topicId(), log);
+        }
+        if (log.start() > question.gap()) {
+            throw lost(partition, question.gap(), log);
+        }
+        if (log.end() < question.next()) {
+            throw new ConnectException(
+                    "%s ends at offset %d, but has been read up to %d. Kafka has lost records, and will give their offsets to others. To write it again from its start, set another %s"
+                            .formatted(partition, log.end(), question.next(), SinkConfig.PREFIX));
+        }
+        gap = laterGap;
+    }
+
+    /** For a partition that gives no records, where no later one would show the gap. */
+    void requireNextIn(Log log) {
+        if (log.start() > next) {
+            throw lost(partition, next, log);
+        }
+    }
+
+    /** A read of its own has found no record in this range, so that gap needs no explaining. */
+    void onEmpty(long from, long until) {
+        if (from == next) {
+            next = Math.max(next, until);
+        }
+    }
+
+    void onReplicated(long bookmarkOffset) {
+        checkpoint = checkpoint.at(bookmarkOffset, bookmarkOffset);
+    }
+
+    /** Every record that was taken is replicated, reported or meant to give no row. */
+    void onDrained() {
+        if (trusted() > checkpoint.next()) {
+            checkpoint = checkpoint.at(checkpoint.written(), trusted());
+        }
+    }
+
+    private static ConnectException madeAgain(TopicPartition partition, String earlierId, Log log) {
+        return new ConnectException(
+                "Topic %s was deleted and made again, or is another cluster's: its ID is %s, and the table's rows are from %s. To write it from its start, set another %s"
+                        .formatted(partition.topic(), log.topicId(), earlierId, SinkConfig.PREFIX));
+    }
+
+    private static ConnectException lost(TopicPartition partition, long from, Log log) {
+        return new ConnectException(
+                "%s has lost offset %d, which the table needs next: it now starts at %d. To go on without those records, stop the connector, set this partition's offset to %d with Connect's offsets API, and resume it"
+                        .formatted(partition, from, log.start(), log.start()));
+    }
+}

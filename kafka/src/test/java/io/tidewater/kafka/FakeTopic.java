@@ -1,0 +1,78 @@
+package io.tidewater.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** One partition's log, and its group's commit. */
+final class FakeTopic implements Brokers {
+    static final TopicPartition PARTITION = new TopicPartition("readings", 0);
+
+    /** Stands for a value that a transform drops. */
+    static final Object FILTERED = "filtered";
+
+    final NavigableMap<Long, Object> records = new TreeMap<>();
+    String id = "first";
+    long start;
+    long end;
+    OffsetAndMetadata committed;
+    boolean answers = true;
+
+    /** Each has its offset as its ID. */
+    void appendRows(int count) {
+        for (int row = 0; row < count; row++) {
+            append(Map.of("id", end));
+        }
+    }
+
+    void append(Object value) {
+        records.put(end++, value);
+    }
+
+    void removeBelow(long offset) {
+        records.headMap(offset).clear();
+        start = offset;
+    }
+
+    void makeAgain() {
+        records.clear();
+        id = "second";
+        start = 0;
+        end = 0;
+        committed = null;
+    }
+
+    @Override
+    public Map<TopicPartition, CompletableFuture<Log>> describe(Set<TopicPartition> partitions) {
+        Map<TopicPartition, CompletableFuture<Log>> logs = new HashMap<>();
+        logs.put(
+                PARTITION,
+                answers
+                        ? completedFuture(new Log(id, start, end))
+                        : CompletableFuture.failedFuture(new TimeoutException()));
+        return logs;
+    }
+
+    @Override
+    public CompletableFuture<Optional<OffsetAndMetadata>> committed(TopicPartition partition) {
+        return completedFuture(Optional.ofNullable(committed));
+    }
+
+    @Override
+    public CompletableFuture<Long> emptyUntil(TopicPartition partition, long offset) {
+        return completedFuture(Objects.requireNonNullElse(records.ceilingKey(offset), end));
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,138 @@
+package io.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+
+class RowBatchTest {
+    private static final SinkConfig CONFIG = new SinkConfig(FakeWorker.settings(Map.of(
+            SinkConfig.EPOCH_FIELDS, "ms:millis, S:seconds, ns:nanos, day:days",
+            SinkConfig.CREATE_WITH, "partitions = 4")));
+
+    @Test
+    void timesComeAsTextAsConnectsDatesOrAsMappedNumbers() {
+        var time = LocalDateTime.parse("2027-01-05T10:00:00.25");
+        assertThat(List.of(
+                        stored("v", ColumnType.TIMESTAMP, "2027-01-05T11:00:00.25+01:00"),
+                        stored("v", ColumnType.TIMESTAMP, Date.from(Instant.parse(time + "Z"))),
+                        stored("ms", ColumnType.TIMESTAMP, 1_799_143_200_250L),
+                        stored("ms", ColumnType.TIMESTAMP, "1799143200250"),
+                        stored("ms", ColumnType.TIMESTAMP, "2027-01-05 10:00:00.25"),
+                        stored("s", ColumnType.TIMESTAMP, 1_799_143_200.25),
+                        stored("ns", ColumnType.TIMESTAMP, 1_799_143_200_250_000_999L)))
+                .containsOnly(time);
+        assertThat(stored("day", ColumnType.DATE, -1)).isEqualTo(LocalDate.parse("1969-12-31"));
+    }
+
+    @Test
+    void nestedValuesBecomeJson() {
+        Schema inner = SchemaBuilder.struct()
+                .field("at", Time.SCHEMA)
+                .field("price", Decimal.schema(2))
+                .field(
+                        "unit",
+                        SchemaBuilder.string().optional().defaultValue("Wh").build())
+                .field("raw", Schema.BYTES_SCHEMA)
+                .build();
+        Struct struct = new Struct(inner)
+                .put("at", Date.from(Instant.ofEpochSecond(60)))
+                .put("price", new BigDecimal("1.50"))
+                .put("raw", ByteBuffer.wrap(new byte[] {'a', 'b'}));
+
+        assertThat(stored("v", ColumnType.TEXT, struct))
+                .isEqualTo("{\"at\":\"00:01:00\",\"price\":1.50,\"unit\":null,\"raw\":\"YWI=\"}");
+        assertThat(stored("v", ColumnType.TEXT, Map.of("a\"", Arrays.asList(1L, 2.5, null, true, "é"))))
+                .isEqualTo("{\"a\\\"\":[1,2.5,null,true,\"é\"]}");
+    }
+
+    @Test
+    void whatDoesNotFitIsRefusedAndHarmsNoOtherRow() {
+        var schema = new io.tidewater.core.schema.Schema(
+                1,
+                List.of(
+                        new Column(3, "id", ColumnType.INTEGER, false),
+                        new Column(4, "ms", ColumnType.TIMESTAMP, true),
+                        new Column(5, "ts", ColumnType.TIMESTAMP, true),
+                        new Column(6, "day", ColumnType.DATE, true),
+                        new Column(7, "note", ColumnType.TEXT, true)),
+                7);
+        RowBatch batch = new RowBatch(schema, CONFIG);
+        batch.add(record(Map.of("ID", 1L)));
+        Stream.of(
+                        Map.of("id", 1.5),
+                        Map.of("id", 1L << 40),
+                        Map.of("id", 1L, "Id", 2L),
+                        Map.of("note", "no ID"),
+                        Map.of("id", 1L, "ts", 1_799_143_200L),
+                        Map.of("id", 1L, "ts", "0000-01-01"),
+                        Map.of("id", 1L, "ms", Long.MAX_VALUE),
+                        Map.of("id", 1L, "ms", "1e999999999"),
+                        Map.of("id", 1L, "day", "2027-01-05T10:00:00"),
+                        Map.of("id", 1L, "note", "\uD800"),
+                        Map.of("id", 1L, "note", "x".repeat(ColumnBatch.MAX_WRITE_BYTES)),
+                        Map.of("id", 1L, "other", 2L),
+                        "no fields",
+                        null)
+                .forEach(bad -> assertThatThrownBy(() -> batch.add(record(bad))).isInstanceOf(DataException.class));
+        batch.add(record(Map.of("id", "2", "note", 7L)));
+
+        ColumnBatch rows = batch.take();
+        BatchCheck.verify(rows, schema);
+        assertThat(rows.rowCount()).isEqualTo(2);
+        assertThat(rows.column(0).valueAt(1)).isEqualTo(2);
+        assertThat(rows.column(1).valueAt(1)).isEqualTo("7");
+    }
+
+    @Test
+    void aNewTableTakesItsTypesFromTheSchemaOrFromTheRecordsAtHand() {
+        Schema schema = SchemaBuilder.struct()
+                .field("id", Schema.INT16_SCHEMA)
+                .field("at", Timestamp.builder().optional().build())
+                .field("a\"b", Decimal.builder(3).optional().build())
+                .build();
+        SinkRecord typed = record(new Struct(schema).put("id", (short) 1));
+        assertThat(NewColumns.statements("t", null, typed, List.of(), CONFIG))
+                .containsExactly(
+                        "CREATE TABLE IF NOT EXISTS \"t\" (\"id\" INTEGER, \"at\" TIMESTAMP, \"a\"\"b\" DECIMAL(38,3)) WITH (partitions = 4)");
+
+        List<SinkRecord> sample =
+                List.of(record(Map.of("kw", 1L)), record("bad"), record(Map.of("KW", 1.5)), record(Map.of("ms", 1L)));
+        assertThat(NewColumns.statements("t", null, sample.getFirst(), sample, CONFIG)
+                        .getFirst())
+                .contains("(\"kw\" DOUBLE, \"ms\" TIMESTAMP)");
+    }
+
+    private static Object stored(String name, ColumnType type, Object value) {
+        RowBatch batch = new RowBatch(
+                new io.tidewater.core.schema.Schema(1, List.of(new Column(3, name, type, true)), 3), CONFIG);
+        batch.add(record(Map.of(name, value)));
+        return batch.take().column(0).valueAt(0);
+    }
+
+    private static SinkRecord record(Object value) {
+        return new SinkRecord("t", 0, null, null, value instanceof Struct struct ? struct.schema() : null, value, 0);
+    }
+}
