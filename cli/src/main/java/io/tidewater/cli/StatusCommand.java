@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.Health;
 import io.tidewater.cli.output.ResultTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +37,7 @@ final class StatusCommand extends Subcommand {
             out().println();
         });
         Api api = cluster.api(TIMEOUT_MILLIS);
+        printWait(api);
         print(api, NODES);
         out().println();
         print(api, LAG);
@@ -44,6 +46,16 @@ final class StatusCommand extends Subcommand {
             print(api, FAILURES);
         }
         return 0;
+    }
+
+    /** It comes first, since the queries may fail for that very reason. */
+    private void printWait(Api api) {
+        api.nodes().stream()
+                .map(api::healthOf)
+                .filter(Health::answers)
+                .findFirst()
+                .map(health -> health.body().path("waiting_for").textValue())
+                .ifPresent(what -> out().printf("Waiting for %s%n%n", what));
     }
 
     private void print(Api api, String sql) throws IOException {

@@ -61,7 +61,7 @@ public final class ControlPart implements AutoCloseable {
 
     /**
      * @param leader the controller's leader, if this node has heard from one lately
-     * @param waitingFor what keeps this node from being registered and in touch, if anything; it follows "Waiting for"
+     * @param waitingFor what keeps this node from being registered and in touch, or else a partition from recovering, if anything; it follows "Waiting for"
      * @param leaseTrouble likewise, what keeps it from serving clients
      * @param votingTrouble likewise, what keeps this voter from counting toward the quorum
      * @param cutOff whether the controller is known to go on without this node, whose routes are then out of date
@@ -157,9 +157,10 @@ public final class ControlPart implements AutoCloseable {
                     link::holdsLease,
                     () -> link.leader() != null,
                     () -> link.state().version(),
-                    joining::vouchesFor);
+                    joining);
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
+        link.awaitProof(joining::waitingFor);
         link.reportMemory(context.memoryBytes());
         // The first listener, so the folder has its ID before any log takes a row.
         link.subscribe(state -> joining.joined(link.clusterId(), state));
@@ -209,6 +210,11 @@ public final class ControlPart implements AutoCloseable {
         return ownStore.isLost();
     }
 
+    /** Whether other nodes have lately read the cluster's record while this one could not reach the store. It does not block. */
+    public boolean isCutFromStore() {
+        return ownStore.isCutOff();
+    }
+
     /** Says whether this node cannot do a leader's work. While most others can, they take its leaderships and committing. */
     public void reportImpaired(boolean impaired) {
         link.reportImpaired(impaired);
@@ -226,13 +232,12 @@ public final class ControlPart implements AutoCloseable {
 
     public Description describe() {
         ClusterState state = link.state();
-        String unproved = joining.waitingFor();
         return new Description(
                 voters,
                 link.leader(),
                 state.incarnation(),
                 state.version(),
-                unproved != null ? unproved : link.waitingFor(),
+                link.obstacle(),
                 link.leaseTrouble(),
                 votingTrouble(),
                 recordCheck.isLeftBehind(state.version()));

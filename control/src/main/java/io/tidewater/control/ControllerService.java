@@ -221,17 +221,13 @@ final class ControllerService implements AutoCloseable {
     private CompletableFuture<Answer> answer(Function<Controller, CompletableFuture<Answer>> question) {
         return CompletableFuture.supplyAsync(
                         () -> leadership == null
-                                ? CompletableFuture.completedFuture(redirect())
+                                ? CompletableFuture.completedFuture(voter.redirect())
                                 : leadership
                                         .ask(question)
                                         .thenApply(leadership::explain)
                                         .thenApply(answer -> answer.withLeader(context.nodeId()))
-                                        .exceptionally(_ -> redirect()),
+                                        .exceptionally(_ -> voter.redirect()),
                         thread)
                 .thenCompose(answer -> answer);
-    }
-
-    private Answer redirect() {
-        return Answer.waiting(voter.waitingFor()).withLeader(voter.leader());
     }
 }

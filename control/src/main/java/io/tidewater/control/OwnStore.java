@@ -6,19 +6,23 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Trouble;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a running node's store still holds its cluster, which ends if its gateway is pointed elsewhere, even at a copy. A node looks only
- * while some of its work keeps failing, so a sound cluster pays nothing. Any thread may call.
+ * while some of its work keeps failing, and asks others only while the store is down for it, so a sound cluster pays nothing. Any thread may call.
  */
 final class OwnStore implements AutoCloseable {
     private static final long LOOK_MILLIS = 5_000;
@@ -30,6 +34,12 @@ final class OwnStore implements AutoCloseable {
     private static final Method<Version, StorePoll.Reply> RECORD =
             Method.of(126, "look for a record", Method.Lane.CONTROL, Version.class, StorePoll.Reply.class);
 
+    /** How many other nodes are asked whether the store is down for them too. */
+    private static final int ASKED_NODES = 3;
+
+    /** One is not enough: at the end of an outage, another node can reach the store a moment before this one. */
+    private static final int LOOKS_TO_BE_CUT_OFF = 2;
+
     record Version(long number) {}
 
     private final NodeContext context;
@@ -40,6 +50,9 @@ final class OwnStore implements AutoCloseable {
 
     /** The key of a probe that may still be in the store. Owned by the task. */
     private @Nullable String probe;
+
+    /** In how many looks in a row another node has read the record while the store was down for this one. The task writes it. */
+    private volatile int looksAlone;
 
     OwnStore(NodeContext context, ObjectStore store, Cluster cluster, RecordCheck record) {
         this.context = context;
@@ -55,6 +68,11 @@ final class OwnStore implements AutoCloseable {
 
     boolean isLost() {
         return record.wasNotOwn() || record.isCopy();
+    }
+
+    /** Whether the store is down for this node while others reach it. That they have not complained says nothing: they may be idle. */
+    boolean isCutOff() {
+        return looksAlone == LOOKS_TO_BE_CUT_OFF;
     }
 
     /** Blocks, and fails if the other nodes find another version of the record than this. */
@@ -76,7 +94,21 @@ final class OwnStore implements AutoCloseable {
         return succeeds(context.peers().call(nodeId, CONFIRM, Empty.VALUE, LOOK_MILLIS));
     }
 
+    private boolean isReachedByOthers() {
+        List<String> others = cluster.state().members().values().stream()
+                .filter(member -> member.state().isRunning() && !member.id().equals(context.nodeId()))
+                .map(Member::id)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(others);
+        List<CompletableFuture<Empty>> calls = others.stream()
+                .limit(ASKED_NODES)
+                .map(nodeId -> context.peers().call(nodeId, CONFIRM, Empty.VALUE, LOOK_MILLIS))
+                .toList();
+        return calls.stream().anyMatch(OwnStore::succeeds);
+    }
+
     private void look() {
+        looksAlone = store.isKnownDown() && isReachedByOthers() ? Math.min(looksAlone + 1, LOOKS_TO_BE_CUT_OFF) : 0;
         boolean isSuspect = isLost() || !context.background().failing().isEmpty();
         if (isSuspect && cluster.state().incarnation() != 0 && !store.isKnownDown()) {
             boolean hasRecord = succeeds(confirm()) || (record.isCopy() && !record.wasNotOwn());

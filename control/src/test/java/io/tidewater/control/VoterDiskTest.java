@@ -57,12 +57,57 @@ class VoterDiskTest extends ClusterFixture {
         assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(restored);
     }
 
-    /** Nothing that the two can reach knows of the restore, and a sound cluster must serve in just this situation. */
+    /** Nothing that the two can reach knows of the restore. */
     @Test
-    void expectedFailureOfDisksFromBeforeARestoreWhileTheStoreAndTheLaterVoterAreSilent() throws IOException {
-        long restored = serveFromOldDisks();
+    void disksFromBeforeARestoreWaitWhileTheStoreAndTheLaterVoterAreSilent() throws IOException {
+        long restored = putBackDisksFromBeforeARestoreInAnOutage(Map.of());
+        nodes.kill("n3");
 
-        assertThat(nodes.current().incarnation()).isLessThan(restored);
+        nodes.start(OLD);
+
+        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(4_000)), ErrorCode.UNAVAILABLE, "declare-gone n3");
+        assertThat(OLD).noneMatch(id -> nodes.cluster(id).holdsLease());
+        nodes.store.setDown(false);
+        assertFails(nodes.cluster("n1").refresh(Deadline.afterMillis(3_000)), ErrorCode.UNAVAILABLE, "Gave up");
+        nodes.start("n3");
+        assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(restored);
+    }
+
+    @Test
+    void aColdStartWithoutAGoneVoterWaitsForTheStoreAndOneVotersRestartDoesNot() {
+        startWithTable();
+        nodes.kill("n3");
+        get(nodes.part("n1").declareGone("n3", soon()));
+        get(nodes.cluster("n2").refresh(soon()));
+        nodes.store.setDown(true);
+        nodes.kill("n2");
+        nodes.start("n2");
+        get(nodes.cluster("n2").refresh(soon()));
+
+        nodes.kill(OLD);
+        nodes.start(OLD);
+        nodes.awaitWaitingFor("n1", "the object store to confirm that they are still gone");
+        nodes.store.setDown(false);
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
+    }
+
+    @Test
+    void everyNodeKeepsNamingTheMissingVoterAndTheCommand() {
+        startWithTable();
+        nodes.start("n4");
+        get(nodes.cluster("n4").refresh(soon()));
+        nodes.kill(List.of("n2", "n3", "n4"));
+        nodes.start(List.of("n2", "n4"));
+
+        List<String> running = List.of("n1", "n2", "n4");
+        running.forEach(id -> nodes.awaitWaitingFor(id, "declare-gone n3 --confirm"));
+        Deadline end = Deadline.afterMillis(2_000);
+        await("they have asked each voter again", () -> {
+            assertThat(running)
+                    .allMatch(id -> nodes.cluster(id).explain("Failed").contains("declare-gone n3 --confirm"));
+            return end.hasPassed();
+        });
     }
 
     @Test
@@ -80,6 +125,7 @@ class VoterDiskTest extends ClusterFixture {
                 () -> OLD.stream().noneMatch(id -> nodes.cluster(id).holdsLease()));
         nodes.kill(OLD);
         nodes.start(OLD);
+        nodes.part("n1").declareGone("n3", soon());
         nodes.awaitWaitingFor("n1", "has not been replaced (");
         assertThat(OLD).noneMatch(id -> nodes.cluster(id).holdsLease());
     }
@@ -88,7 +134,7 @@ class VoterDiskTest extends ClusterFixture {
     void aRehearsalsVoterStopsNobodyInAnOutage() throws IOException {
         putBackDisksFromBeforeARestoreInAnOutage(Map.of("n1", "a copy", "n2", "a copy", "n3", "a copy"));
 
-        nodes.start(OLD);
+        startOnAnOperatorsWord();
 
         await("the leader has long tried the store", () -> nodes.namesFailure("The object store is down"));
         await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
@@ -106,7 +152,7 @@ class VoterDiskTest extends ClusterFixture {
         await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
         nodes.store.setDown(true);
         nodes.kill(OLD);
-        nodes.start(OLD);
+        startOnAnOperatorsWord();
         await(
                 "both serve again",
                 () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
@@ -121,12 +167,16 @@ class VoterDiskTest extends ClusterFixture {
                 () -> OLD.stream().allMatch(id -> nodes.part(id).hasLoggedSuccessor()));
     }
 
-    private long serveFromOldDisks() throws IOException {
-        long restored = putBackDisksFromBeforeARestoreInAnOutage(Map.of());
+    private void serveFromOldDisks() throws IOException {
+        putBackDisksFromBeforeARestoreInAnOutage(Map.of());
         nodes.kill("n3");
-        nodes.start(OLD);
+        startOnAnOperatorsWord();
         await("both serve", () -> OLD.stream().allMatch(id -> nodes.cluster(id).holdsLease()));
-        return restored;
+    }
+
+    private void startOnAnOperatorsWord() {
+        nodes.start(OLD);
+        get(nodes.part("n1").declareGone("n3", soon()));
     }
 
     /** Those disks have n3 as gone. It alone runs on, in the incarnation that is returned. */

@@ -109,6 +109,16 @@ final class NodeSurroundings implements Surroundings {
     }
 
     @Override
+    public void reportAwaited(List<String> nodeIds) {
+        cluster.reportAwaited(nodeIds);
+    }
+
+    @Override
+    public String explain(String refusal) {
+        return cluster.explain(refusal);
+    }
+
+    @Override
     public void readCatalog(long tableId, StateReader reader, Consumer<Boolean> done) {
         Thread.ofVirtual().name("log-catalog").start(() -> {
             try {

@@ -2,6 +2,7 @@ package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Planner;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Identity;
@@ -97,8 +98,8 @@ final class Admissions {
         }
         long logIncarnation = registration.logIncarnation();
         if (logIncarnation != 0 && logIncarnation != incarnation && !ledger.logsDiscarded()) {
-            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d"
-                    .formatted(nodeId, logIncarnation, incarnation);
+            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d. Empty its folder, or run %s"
+                    .formatted(nodeId, logIncarnation, incarnation, OperatorAdvice.DISCARD_LOGS);
         }
         return null;
     }
@@ -135,8 +136,8 @@ final class Admissions {
                 .map(registration -> registration.member().id())
                 .toList();
         if (!withLogs.isEmpty() && !logsDiscarded) {
-            return "the voters' disks to come back, or an operator to discard the logs that survive on %s"
-                    .formatted(String.join(", ", withLogs));
+            return "the voters' disks to come back, or an operator to discard the logs that survive on %s with %s, which loses the rows that are not durable"
+                    .formatted(String.join(", ", withLogs), OperatorAdvice.DISCARD_LOGS);
         }
         List<String> absent = Stream.concat(voters.stream(), record.ingestNodes().stream())
                 .filter(nodeId -> !applicants.containsKey(nodeId))

@@ -47,6 +47,7 @@ public final class Rehearsal implements Controller.Effects {
                             List.of(),
                             List.of(),
                             List.of(),
+                            List.of(),
                             null);
                     controller.answered(member, Records.fromBytes(Records.toBytes(report), Report.class));
                 }

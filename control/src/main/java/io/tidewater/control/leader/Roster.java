@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Roster implements Health {
     private final Map<String, Load> loads = new HashMap<>();
 
     private ControlState state;
+    private List<String> awaited = List.of();
     private long nowMillis;
     private long arrivedAtMillis;
     private long caughtUpPublishedAtMillis;
@@ -133,6 +135,7 @@ final class Roster implements Health {
 
     void syncAll() {
         shareExtraTime();
+        gatherAwaited();
         outcasts.update(suspicions.cuts(this::areCut), nowMillis);
         quiet = true;
         contacts.forEach((nodeId, contact) -> {
@@ -346,6 +349,13 @@ final class Roster implements Health {
         return Math.max(sharedExtraMillis, contact == null ? 0 : contact.extraMillis(nowMillis));
     }
 
+    private void gatherAwaited() {
+        Set<String> nodeIds = new TreeSet<>();
+        forEachReport((_, report) -> nodeIds.addAll(report.awaited()));
+        nodeIds.removeIf(nodeId -> !matches(nodeId, Contact::isDown));
+        awaited = List.copyOf(nodeIds);
+    }
+
     private void shareExtraTime() {
         long[] earned = contacts.values().stream()
                 .mapToLong(contact -> contact.sharedExtraMillis(nowMillis))
@@ -425,7 +435,7 @@ final class Roster implements Health {
         }
         if (sync != null) {
             contact.sent(sync, nowMillis);
-            effects.sync(member, sync.with(contact.grant()));
+            effects.sync(member, sync.with(contact.grant()).awaiting(awaited));
         }
     }
 

@@ -2,7 +2,9 @@ package io.tidewater.control.leader;
 
 import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
 import io.tidewater.control.protocol.ControlProtocol.Registration;
+import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.spi.cluster.Member;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,8 @@ final class Succession {
         }
         String other = "the other node called %s, at %s,".formatted(holder.id(), holder.nativeAddress());
         if (isStale(registration, holder) && !isOwnDisk(registration, holder, voterAddress)) {
-            return "an operator, since %s has a later folder or has left no record in this one; stop this one, or start it at that address if it is that node's own disk, or to go on without the other folder, stop that node and run `tidewater cluster declare-gone %s --confirm`"
-                    .formatted(other, holder.id());
+            return "an operator, since %s has a later folder or has left no record in this one; stop this one, or start it at that address if it is that node's own disk, or to go on without the other folder, stop that node and run %s"
+                    .formatted(other, OperatorAdvice.declareGone(List.of(holder.id())));
         }
         if (registration.claim().wasTaken() || isTaken(registration, holder, roster)) {
             return "an operator, since %s was running when this one started; stop this one, or to replace the other, stop that and start this one again"

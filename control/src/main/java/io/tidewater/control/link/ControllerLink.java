@@ -7,6 +7,7 @@ import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
@@ -38,6 +39,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +98,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private volatile ControlState published = ControlState.EMPTY;
     private volatile ClusterState shown = ClusterState.UNKNOWN;
     private volatile @Nullable String leader;
+    private volatile List<String> awaited = List.of();
     private volatile long syncedAtMillis;
+    private volatile Supplier<@Nullable String> missingProof = () -> null;
     private volatile boolean closed;
 
     public ControllerLink(
@@ -168,6 +172,28 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
         return leader() != null && !read(NodeView::mustRegister) ? null : registrar.waitingFor();
+    }
+
+    /** Names what must happen before this node may even ask to register, for as long as that is not null. */
+    public void awaitProof(Supplier<@Nullable String> missingProof) {
+        this.missingProof = missingProof;
+    }
+
+    /** What this node, or else a recovery on any node, is waiting for, if anything. It follows "Waiting for". */
+    public @Nullable String obstacle() {
+        String unproved = missingProof.get();
+        String own = unproved != null ? unproved : waitingFor();
+        List<String> nodeIds = awaited;
+        return own != null || nodeIds.isEmpty()
+                ? own
+                : "%s to answer, since some partitions have too few other replicas that are known to be current. %s"
+                        .formatted(String.join(", ", nodeIds), OperatorAdvice.bringBack(nodeIds));
+    }
+
+    @Override
+    public String explain(String failure) {
+        String obstacle = obstacle();
+        return obstacle == null ? failure : "%s. Waiting for %s".formatted(failure, obstacle);
     }
 
     /** Why this node holds no lease, if it holds none. It follows "Waiting for". */
@@ -348,6 +374,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         tell(current -> current.setCaughtUp(caughtUp));
     }
 
+    @Override
+    public void reportAwaited(List<String> nodeIds) {
+        synchronized (link) {
+            link.setAwaited(nodeIds);
+        }
+    }
+
     public void reportImpaired(boolean impaired) {
         tell(current -> current.setImpaired(impaired));
     }
@@ -426,6 +459,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
         syncedAtMillis = nowMillis();
         leader = from;
+        awaited = sync.awaited();
         voters.noteLeader(from);
         synchronized (link) {
             link.noteAddressee(sync.runId());

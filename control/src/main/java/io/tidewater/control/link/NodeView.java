@@ -33,6 +33,7 @@ public final class NodeView {
     private long memoryBytes = Long.MAX_VALUE;
     private boolean displaced;
     private boolean applying;
+    private List<String> awaited = List.of();
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
@@ -119,6 +120,10 @@ public final class NodeView {
         return changed;
     }
 
+    public void setAwaited(List<String> nodeIds) {
+        awaited = nodeIds;
+    }
+
     /** Returns whether that is news. */
     public boolean setImpaired(boolean value) {
         boolean changed = impaired != value;
@@ -171,6 +176,7 @@ public final class NodeView {
                 pressed,
                 cpuPercent,
                 List.copyOf(suspectedAtMillis.keySet()),
+                awaited,
                 group(started),
                 group(exhausted),
                 load);

@@ -7,7 +7,6 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Identity;
 import io.tidewater.spi.cluster.Member;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,7 +35,7 @@ final class Registrar {
     private final Run run;
     private final long everyMillis;
 
-    private volatile String waitingFor = "the controller to answer";
+    private final WaitReason reason = new WaitReason();
     private volatile boolean wasTaken;
 
     Registrar(
@@ -61,7 +60,7 @@ final class Registrar {
 
     /** What the last attempt was told to wait for. */
     String waitingFor() {
-        return waitingFor;
+        return reason.text();
     }
 
     private void register(Identity atStart, ControlProtocol.Folder folder, long sinceMillis) {
@@ -77,9 +76,11 @@ final class Registrar {
                         new ControlProtocol.Claim(folder, nowMillis() - sinceMillis, wasTaken));
                 attempt = voters.ask(ControlProtocol.REGISTER, registration, ANSWER_MILLIS)
                         .thenAccept(this::heed);
+            } else {
+                reason.forget();
             }
         } catch (RuntimeException e) {
-            waitingFor = "this node to be able to read its logs: " + e.getMessage();
+            reason.note(Answer.waiting("this node to be able to read its logs: " + e.getMessage()), nowMillis());
         }
         long pauseMillis = run.isInformed() ? Math.max(500, everyMillis) : everyMillis;
         attempt.thenRun(() ->
@@ -92,6 +93,6 @@ final class Registrar {
         } else if (answer.verdict() == Answer.Verdict.TAKEN) {
             wasTaken = true;
         }
-        waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor);
+        reason.note(answer, nowMillis());
     }
 }

@@ -55,7 +55,10 @@ final class VoterCalls {
                 .exceptionally(failure -> {
                     onFailure.accept(failure);
                     return Answer.waiting("voter %s: %s"
-                            .formatted(voter, TidewaterException.from(failure).getMessage()));
+                                    .formatted(
+                                            voter,
+                                            TidewaterException.from(failure).getMessage()))
+                            .withVerdict(Answer.Verdict.ASK_ANOTHER);
                 })
                 .thenApply(answer -> {
                     if (answer.waitingFor() != null && target.equals(voter)) {
@@ -82,7 +85,7 @@ final class VoterCalls {
                 new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command, known.incarnation());
 
         Attempts attempts = new Attempts(known.version());
-        String waitingFor = "the controller to answer";
+        WaitReason reason = new WaitReason();
         while (!deadline.hasPassed() && !stopped.getAsBoolean()) {
             Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis(), attempts::noteFailure)
                     .join();
@@ -94,11 +97,13 @@ final class VoterCalls {
             }
             attempts.noteRepeat();
             // The last attempt is cut short by the deadline, which says less than the answers before it.
-            waitingFor = deadline.hasPassed() ? waitingFor : answer.waitingFor();
+            if (!deadline.hasPassed()) {
+                reason.note(answer, Deadline.nowMillis());
+            }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
         }
         String caveat = request.command() instanceof Command.Refresh ? "" : ". The change may still take effect";
-        throw Problem.of(ErrorCode.UNAVAILABLE, "Gave up waiting for " + waitingFor + caveat)
+        throw Problem.of(ErrorCode.UNAVAILABLE, "Gave up waiting for " + reason.text() + caveat)
                 .withOutcome(Outcome.UNKNOWN)
                 .withRetryAfterMillis(1_000)
                 .toException();

@@ -26,7 +26,9 @@ public record Answer(
         /** The logs are discarded and the store has the new incarnation. The restore waits only for nodes to join it. */
         RESTORING,
         /** Another process has the node's ID, and has answered since this run began to ask for it. */
-        TAKEN
+        TAKEN,
+        /** This voter was not reached, or knows only that it does not lead. Another may know why the cluster waits. */
+        ASK_ANOTHER
     }
 
     public static Answer done(long version) {

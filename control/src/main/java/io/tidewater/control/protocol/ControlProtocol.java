@@ -104,22 +104,28 @@ public final class ControlProtocol {
      * @param changes encoded, oldest first. The leader sends none until it knows the node's version
      * @param source a node from which to fetch the news instead
      * @param grant the newest renewal of the node's lease
+     * @param awaited see {@link Report#awaited}. These are all nodes' together
      */
     public record Sync(
             long runId,
             List<byte[]> changes,
             @Nullable Source source,
-            @Nullable Grant grant) {
+            @Nullable Grant grant,
+            List<String> awaited) {
         public static Sync carrying(List<byte[]> changes, long runId) {
-            return new Sync(runId, changes, null, null);
+            return new Sync(runId, changes, null, null, List.of());
         }
 
         public static Sync referringTo(Member source, long runId) {
-            return new Sync(runId, List.of(), new Source(source.id(), source.nativeAddress()), null);
+            return new Sync(runId, List.of(), new Source(source.id(), source.nativeAddress()), null, List.of());
         }
 
         public Sync with(@Nullable Grant value) {
-            return new Sync(runId, changes, source, value);
+            return new Sync(runId, changes, source, value, awaited);
+        }
+
+        public Sync awaiting(List<String> nodeIds) {
+            return new Sync(runId, changes, source, grant, nodeIds);
         }
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pressed whether it has long been short of CPU, or of room in its log
  * @param cpuPercent how busy its machine is
  * @param suspects its replica peers that are silent
+ * @param awaited the nodes that are down, and without which its recoveries cannot go on
  * @param started epochs whose start records are on a quorum of their new replica sets
  * @param exhausted epochs that it cannot go on with
  * @param load a new measurement, sent once; if it is lost, the next one serves as well
@@ -32,6 +33,7 @@ public record Report(
         boolean pressed,
         int cpuPercent,
         List<String> suspects,
+        List<String> awaited,
         List<Epochs> started,
         List<Epochs> exhausted,
         @Nullable Load load) {

@@ -1,6 +1,8 @@
 package io.tidewater.control.raft;
 
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.OperatorAdvice;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -27,7 +29,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -82,9 +83,13 @@ public final class Voter implements AutoCloseable {
      */
     public record Term(long number, ControlState state, boolean inDoubt, LeaderWatch.@Nullable Loss predecessor) {}
 
-    /** Says whether another voter's incarnation is one of this voter's store. It may block. */
+    /** What this voter's store says of incarnations. Both calls may block. */
     public interface Voucher {
+        /** Whether another voter's incarnation is one of this store. */
         boolean vouchesFor(long ownIncarnation, long offered);
+
+        /** That of this cluster's record, or 0 if the store has not just shown it. */
+        long readIncarnation();
     }
 
     private final String self;
@@ -178,10 +183,18 @@ public final class Voter implements AutoCloseable {
         return current == null ? null : current.leader();
     }
 
-    /** What this voter waits for while it does not lead. */
-    public String waitingFor() {
-        return Objects.requireNonNullElse(
-                trouble(), leader() == null ? "the controller to elect a leader" : "the controller's leader to answer");
+    /** This voter's answer while it does not lead. */
+    public Answer redirect() {
+        String own = trouble();
+        String leader = leader();
+        Answer answer = own != null
+                ? Answer.waiting(own)
+                : Answer.waiting(
+                                leader == null
+                                        ? "the controller to elect a leader"
+                                        : "the controller's leader to answer")
+                        .withVerdict(Answer.Verdict.ASK_ANOTHER);
+        return answer.withLeader(leader);
     }
 
     /** What keeps this voter from counting toward the quorum, if anything. It does not block. */
@@ -191,15 +204,20 @@ public final class Voter implements AutoCloseable {
             return trouble;
         }
         List<String> unheard = current.gate().waitingFor();
-        if (!unheard.isEmpty()) {
-            List<String> unvouched = current.gate().unvouched();
-            return unvouched.containsAll(unheard)
-                    ? "voters %s to answer from this incarnation, or the object store to confirm their later one, since the disk of %s may be from before a restore"
-                            .formatted(String.join(", ", unheard), self)
-                    : "voters %s to answer, since the disk of %s may be old after its restart"
-                            .formatted(String.join(", ", unheard), self);
+        if (unheard.isEmpty()) {
+            return catchingUp ? catchingUp() : null;
         }
-        return catchingUp ? catchingUp() : null;
+        String names = String.join(", ", unheard);
+        if (current.gate().unvouched().containsAll(unheard)) {
+            return "voters %s to answer from this incarnation, or the object store to confirm their later one, since the disk of %s may be from before a restore"
+                    .formatted(names, self);
+        }
+        if (current.gate().goneUnconfirmed().containsAll(unheard)) {
+            return "voters %s to answer, or the object store to confirm that they are still gone, since the disk of %s may be from before a restore. If it is not, run %s again"
+                    .formatted(names, self, OperatorAdvice.declareGone(unheard));
+        }
+        return "voters %s to answer, since the disk of %s may be old after its restart. %s"
+                .formatted(names, self, OperatorAdvice.bringBack(unheard));
     }
 
     public String catchingUp() {
@@ -389,6 +407,9 @@ public final class Voter implements AutoCloseable {
                 later.removeAll(answers.keySet());
                 current.gate().hear(answers, later);
                 firstRound.complete(null);
+                if (!current.gate().goneUnconfirmed().isEmpty()) {
+                    current.gate().noteStoredIncarnation(voucher.readIncarnation());
+                }
                 awaitAlarm(ROUND_MILLIS);
             } else if (own.blank() && isOutdated(current, vouched(own, ask(voters, STANDING, Empty.VALUE)))) {
                 return true;

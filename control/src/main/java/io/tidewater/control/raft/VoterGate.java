@@ -16,6 +16,9 @@ import java.util.Set;
  * promised, it promised to one of them. From then on it follows no leader below the highest term reported, and gives
  * votes, its own included, only in later terms and only to a log as high as the highest reported.
  *
+ * <p>A voter that the highest log has as gone is not waited for, once that log is known not to be from before a restore. The store's
+ * record shows that, and so does a voter that is already taking part in the log's incarnation.
+ *
  * <p>Any thread may call.
  */
 final class VoterGate {
@@ -25,6 +28,8 @@ final class VoterGate {
 
     private List<String> unheard;
     private List<String> unvouched = List.of();
+    private List<String> goneUnconfirmed = List.of();
+    private long storedIncarnation;
     private boolean open;
     private long floorTerm;
     private Standing.LogEnd floorEnd = Standing.LogEnd.EMPTY;
@@ -39,6 +44,11 @@ final class VoterGate {
     /** An operator has declared this voter's disk lost, so its answer is not waited for, unless it gives one after all. */
     synchronized void excuse(String voter) {
         excused.add(voter);
+    }
+
+    /** The incarnation that the store's record has just shown, or 0 if the store gave none. */
+    synchronized void noteStoredIncarnation(long incarnation) {
+        storedIncarnation = incarnation;
     }
 
     /**
@@ -64,8 +74,8 @@ final class VoterGate {
     /**
      * Takes one round of answers, this voter's own among them. All were asked for after this run began.
      *
-     * @param later voters that have answered from a later incarnation, which the store has not confirmed. That a log from before
-     *     it has them as gone says nothing
+     * @param later voters that have answered from a later incarnation, which the store has not confirmed. They are waited
+     *     for even if our log has them as gone, since it may be older than their restore
      */
     synchronized void hear(Map<String, Standing> answers, Set<String> later) {
         excused.removeAll(answers.keySet());
@@ -74,11 +84,19 @@ final class VoterGate {
         Standing highest = current.values().stream()
                 .max(Comparator.comparing(Standing::end))
                 .orElseThrow();
+        boolean trustsLog = open
+                || highest.incarnation() == storedIncarnation
+                || current.values().stream()
+                        .anyMatch(other -> !other.joining() && other.incarnation() == highest.incarnation());
+        List<String> gone = highest.gone().stream()
+                .filter(voter -> !voter.equals(self) && !later.contains(voter))
+                .toList();
         unheard = voters.stream()
                 .filter(voter -> !current.containsKey(voter))
-                .filter(voter -> voter.equals(self)
-                        || !(excused.contains(voter) || (highest.gone().contains(voter) && !later.contains(voter))))
+                .filter(voter ->
+                        voter.equals(self) || !(excused.contains(voter) || (trustsLog && gone.contains(voter))))
                 .toList();
+        goneUnconfirmed = unheard.stream().filter(gone::contains).toList();
         unvouched = unheard.stream().filter(later::contains).toList();
         if (!unheard.isEmpty()) {
             return;
@@ -105,6 +123,11 @@ final class VoterGate {
     /** Those of them that do answer, but from a later incarnation. */
     synchronized List<String> unvouched() {
         return open ? List.of() : unvouched;
+    }
+
+    /** Those of them that the highest log has as gone, while nothing has confirmed that log. */
+    synchronized List<String> goneUnconfirmed() {
+        return open ? List.of() : goneUnconfirmed;
     }
 
     synchronized boolean needsAnswers(Standing.LogEnd ownEnd) {

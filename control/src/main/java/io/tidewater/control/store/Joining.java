@@ -1,6 +1,7 @@
 package io.tidewater.control.store;
 
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * A node that has joined before needs no new proof while it and most voters have the same store settings as then, so an outage
  * does not block its restart.
  */
-public final class Joining implements AutoCloseable {
+public final class Joining implements Voter.Voucher, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
 
     /** How long a node that has a proof waits to hear whether its cluster has been replaced. */
@@ -71,7 +72,7 @@ public final class Joining implements AutoCloseable {
     /** Owned by the caller of {@link #joined}. */
     private List<Long> voterRuns = List.of();
 
-    // Once there is a proof, owned by the caller of vouchesFor.
+    // Once there is a proof, owned by the voter.
     private long recordedIncarnation;
     private Deadline nextLook = Deadline.afterMillis(0);
 
@@ -135,6 +136,7 @@ public final class Joining implements AutoCloseable {
      * log does, and a cluster's ID cannot tell: a copy of the store has the same, and a new store has none. One thread calls
      * it, once there is a proof, and it blocks.
      */
+    @Override
     public boolean vouchesFor(long own, long offered) {
         boolean hasNothingToLose = own == 0 && proved.join().clusterId() != 0;
         if (hasNothingToLose || offered <= Math.max(own, recordedIncarnation)) {
@@ -145,6 +147,18 @@ public final class Joining implements AutoCloseable {
             nextLook = Deadline.afterMillis(MAX_PAUSE_MILLIS);
         }
         return offered <= recordedIncarnation;
+    }
+
+    @Override
+    public long readIncarnation() {
+        if (!nextLook.hasPassed()) {
+            return 0;
+        }
+        ClusterRecord record = read(true);
+        nextLook = Deadline.afterMillis(MAX_PAUSE_MILLIS);
+        boolean isOwn = !proved.join().isOfAnotherCluster(record.clusterId());
+        recordedIncarnation = Math.max(recordedIncarnation, record.incarnation());
+        return isOwn ? record.incarnation() : 0;
     }
 
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */

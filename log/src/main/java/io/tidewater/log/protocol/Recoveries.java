@@ -24,6 +24,7 @@ final class Recoveries {
     private final Map<String, List<Item>> asks = new TreeMap<>();
     private final Map<Long, List<Recovery>> awaitingCatalog = new TreeMap<>();
     private final Set<Long> catalogsBeingRead = new HashSet<>();
+    private List<String> awaited = List.of();
     private boolean awake;
     private long tickets;
 
@@ -63,6 +64,7 @@ final class Recoveries {
         awake = false;
         long now = local.now();
         running.values().removeIf(recovery -> recovery.isOvertaken() || finish(recovery, now));
+        reportAwaited(now);
         asks.forEach((nodeId, items) -> {
             leaders.link(nodeId).noteAsked(items);
             local.send(nodeId, new Message.Ask(items));
@@ -111,6 +113,20 @@ final class Recoveries {
     /** For a node that may hold the only copy of accepted rows, and whose link may be full of them. */
     boolean mayBeAliveSince(String nodeId, long sinceMillis) {
         return stateOf(nodeId).isRunning() && leaders.link(nodeId).mayBeAliveSince(sinceMillis, local.now());
+    }
+
+    private void reportAwaited(long now) {
+        if (running.isEmpty() && awaited.isEmpty()) {
+            return;
+        }
+        List<String> nodeIds = running.values().stream()
+                .flatMap(recovery -> recovery.awaited(now).stream())
+                .distinct()
+                .toList();
+        if (!nodeIds.equals(awaited)) {
+            awaited = nodeIds;
+            local.world().reportAwaited(nodeIds);
+        }
     }
 
     private boolean finish(Recovery recovery, long now) {

@@ -36,6 +36,9 @@ final class Recovery {
     /** A predecessor's answer comes behind all the rows that it has sent here. Only a broken line takes this long. */
     private static final long PREDECESSOR_MILLIS = 60_000;
 
+    /** Far longer than the replicas that run take to answer a fence. */
+    private static final long BLOCKED_MILLIS = 3_000;
+
     private enum Step {
         HAND_OVER,
         FENCE,
@@ -58,6 +61,7 @@ final class Recovery {
     private final Map<String, Answer> answers = new TreeMap<>();
 
     private Step step = Step.HAND_OVER;
+    private List<String> unanswered = List.of();
     private long stepSinceMillis;
     private long askAtMillis = Long.MIN_VALUE;
     private String source;
@@ -99,6 +103,15 @@ final class Recovery {
     /** When all leases of earlier leaders will have run out. */
     long notBeforeMillis() {
         return notBeforeMillis;
+    }
+
+    /** The replicas that are down, and whose answers it has long been unable to do without. */
+    List<String> awaited(long now) {
+        return step != Step.FENCE || now - stepSinceMillis < BLOCKED_MILLIS
+                ? List.of()
+                : unanswered.stream()
+                        .filter(nodeId -> recoveries.stateOf(nodeId) == Member.State.DOWN)
+                        .toList();
     }
 
     /** Goes as far as it can. True once the start record is in the log. */
@@ -237,6 +250,7 @@ final class Recovery {
                 .toList();
         boolean quorum =
                 voters.stream().filter(voter -> voter.fenced().counts()).count() > active.size() / 2;
+        unanswered = missing;
         boolean worthWaiting = now - stepSinceMillis < Timing.STRAGGLER_MILLIS
                 && !(hasLastLeadersLog() && leasesEndMillis(voters) <= now)
                 && missing.stream().anyMatch(recoveries::seemsAlive);

@@ -2,6 +2,7 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.lake.StateReader;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -23,6 +24,14 @@ public interface Surroundings {
     void requestEpochs(Map<PartitionId, Integer> epochs);
 
     void reportCaughtUp(boolean caughtUp);
+
+    /** The nodes that are down, and without which recoveries here cannot go on. It is only for messages to people. */
+    default void reportAwaited(List<String> nodeIds) {}
+
+    /** Adds to a refusal's message what the cluster is waiting for, if anything. */
+    default String explain(String refusal) {
+        return refusal;
+    }
 
     /** Reads a table's durable state. The reader and then {@code done} run on the log's thread, with false if the store failed. */
     void readCatalog(long tableId, StateReader reader, Consumer<Boolean> done);

@@ -84,7 +84,10 @@ public final class OperatorEndpoints {
         boolean leased = description.leaseTrouble() == null;
         boolean serving = leased && !description.cutOff();
         boolean starting = description.incarnation() == 0;
-        String waitingFor = leased || starting ? description.waitingFor() : description.leaseTrouble();
+        String waitingFor = description.waitingFor();
+        if (!leased && !starting) {
+            waitingFor = description.leaseTrouble() + (waitingFor == null ? "" : ", and for " + waitingFor);
+        }
         ObjectNode body = Json.object()
                 .put("status", serving ? "serving" : leased ? "cut_off" : starting ? "starting" : "waiting")
                 .put("node", self.id())

@@ -6,6 +6,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,12 +31,18 @@ public interface Cluster {
         return state().incarnation() != 0;
     }
 
+    /** Adds to a failure's message what this node or the cluster is waiting for, if anything, and the command that ends the wait. */
+    default String explain(String failure) {
+        return failure;
+    }
+
     /** Fails with UNAVAILABLE and outcome NOT_WRITTEN unless this node {@link #holdsLease}. */
     default void requireLease() {
         if (!holdsLease()) {
             throw Problem.of(
                             ErrorCode.UNAVAILABLE,
-                            "This node cannot prove that its tables and keys are current; try again, or try another node")
+                            explain(
+                                    "This node cannot prove that its tables and keys are current; try again, or try another node"))
                     .withOutcome(Outcome.NOT_WRITTEN)
                     .withRetryAfterMillis(250)
                     .toException();
@@ -110,4 +117,7 @@ public interface Cluster {
 
     /** Reports whether every replica on this node counts toward a recovery. */
     void reportCaughtUp(boolean caughtUp);
+
+    /** Reports the nodes that are down, and without which this node's recoveries cannot go on. */
+    default void reportAwaited(List<String> nodeIds) {}
 }
