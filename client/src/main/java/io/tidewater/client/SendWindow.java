@@ -393,7 +393,8 @@ final class SendWindow {
     private static WriteAck coveredBy(Token token, Slot slot) {
         Token.Mark mark = token.marks().getFirst();
         int rows = slot.batch.rows().rowCount();
-        return new WriteAck(Level.REPLICATED, mark.tableId(), mark.partition(), mark.position(), rows, true);
+        long historyId = token.byHistory().keySet().iterator().next();
+        return new WriteAck(Level.REPLICATED, mark.tableId(), mark.partition(), mark.position(), rows, true, historyId);
     }
 
     private static int epoch(Slot slot) {

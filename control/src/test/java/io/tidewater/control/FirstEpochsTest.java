@@ -1,5 +1,8 @@
 package io.tidewater.control;
 
+import java.util.Map;
+import io.tidewater.core.Token;
+import io.tidewater.spi.cluster.History;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,13 +23,19 @@ class FirstEpochsTest extends ClusterFixture {
     void clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs() throws IOException {
         startWithTable();
         int ceiling = nodes.record().epochCeiling();
+        History copied = history();
         byte[] copy = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
 
         int first = goOnFrom(copy);
 
         assertThat(first).isGreaterThan(ceiling);
         assertThat(Position.of(first, 0)).isLessThan(1L << 53);
+        History once = history();
         assertThat(List.of(goOnFrom(copy), goOnFrom(copy))).anyMatch(later -> later != first);
+        assertThat(List.of(Token.NO_HISTORY, copied.id(), once.id(), history().id())).doesNotHaveDuplicates();
+        assertThat(history().ancestors())
+                .isEqualTo(once.ancestors())
+                .containsExactly(new History.Ancestor(copied.id(), ceiling, Map.of(READINGS.id(), 1)));
     }
 
     /** Those tables' pointers are of the incarnation that the record would lead to. */
@@ -40,6 +49,9 @@ class FirstEpochsTest extends ClusterFixture {
 
         assertThat(first).isGreaterThan(issuedSince + 10_000);
         assertThat(nodes.record().incarnation()).isEqualTo(3);
+        // Nothing says which history wrote those tables, so none is refused for their rows.
+        assertThat(history().shares(5, Position.of(issuedSince, 1))).isTrue();
+        assertThat(history().shares(5, Position.of(first, 1))).isFalse();
     }
 
     @Test
@@ -66,6 +78,11 @@ class FirstEpochsTest extends ClusterFixture {
         // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
         backup = nodes.record();
         assertThat(restore(backup, Instant.now().minusSeconds(100))).isGreaterThan(backup.epochCeiling() + 100);
+    }
+
+    private History history() {
+        assertThat(nodes.current().history()).isEqualTo(nodes.record().history());
+        return nodes.record().history();
     }
 
     private int restore(ClusterRecord backup, Instant takenAt) throws IOException {

@@ -1,5 +1,7 @@
 package io.tidewater.cuts;
 
+import io.tidewater.spi.sql.ShortReads;
+import java.util.Optional;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -104,6 +106,36 @@ public final class Stages implements Cuts {
 
     @Override
     public CompletableFuture<Chosen> choose(
+            long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
+        try {
+            return chooseAdmitted(tableId, admit(after, tableId), admit(at, tableId), staleOk, deadline)
+                    .thenApply(chosen -> {
+                        check().requireSchemas(at, tableId);
+                        return chosen;
+                    });
+        } catch (TidewaterException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public List<Token> admit(List<Token> tokens, long tableId) {
+        return check().admit(tokens, tableId);
+    }
+
+    private TokenCheck check() {
+        return new TokenCheck(cluster.state().history());
+    }
+
+    /** Short reads compare positions as they are, so they get only the tokens that allow it. Their cuts leave as any other does. */
+    public ShortReads forClients(ShortReads reads) {
+        ShortReads completed = reads.mapCuts(this::forClient);
+        return (request, access) -> check().passes(request.after())
+                ? completed.answer(request, access)
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    private CompletableFuture<Chosen> chooseAdmitted(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
         return StartRecords.orWithout(
                 Stream.concat(after.stream(), at.stream()).toList(),
@@ -243,10 +275,8 @@ public final class Stages implements Cuts {
                 .map(tableId -> tables.ofToken(tableId, deadline)
                         .thenCompose(table -> {
                             requireAnyRight(access, table.definition());
-                            return StartRecords.orWithout(
-                                    tokens,
-                                    await(table.definition(), tokens, stageName, deadline),
-                                    lowered -> await(table.definition(), lowered.apply(tokens), stageName, deadline));
+                            List<Token> own = admit(tokens, tableId);
+return StartRecords.orWithout(own, await(table.definition(), own, stageName, deadline), lowered -> await(table.definition(), lowered.apply(own), stageName, deadline));
                         })
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -263,10 +293,8 @@ public final class Stages implements Cuts {
         return TokenMarks.tablesOf(tokens).stream()
                 .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
                     requireAnyRight(access, table.definition());
-                    return StartRecords.orWithout(
-                            tokens,
-                            progressOf(table.definition(), tokens, deadline),
-                            lowered -> progressOf(table.definition(), lowered.apply(tokens), deadline));
+                    List<Token> own = admit(tokens, tableId);
+return StartRecords.orWithout(own, progressOf(table.definition(), own, deadline), lowered -> progressOf(table.definition(), lowered.apply(own), deadline));
                 }))
                 .toList();
     }

@@ -58,8 +58,8 @@ final class StartRecords {
     private final Fanout fanout;
     private final Cluster cluster;
     private final Map<Long, AtomicReferenceArray<@Nullable Start>> tables = new ConcurrentHashMap<>();
-    /** Thousands of answers may share a token, whose text is then made once. */
-    private volatile @Nullable Completed latest;
+    /** By thread. Thousands of answers in a row may share a token, whose text is then made once. */
+    private final AtomicReferenceArray<@Nullable Completed> latest = new AtomicReferenceArray<>(64);
 
     StartRecords(Fanout fanout, Cluster cluster) {
         this.fanout = fanout;
@@ -102,15 +102,14 @@ final class StartRecords {
     }
 
     CompletableFuture<Token> complete(Token bare) {
-        Completed known = latest;
+        int slot = (int) (Thread.currentThread().threadId() % latest.length());
+ Completed known = latest.get(slot);
         if (known != null && known.bare().equals(bare)) {
             return CompletableFuture.completedFuture(known.token());
         }
         List<Start> due = new ArrayList<>();
         List<Start> starts = bare.starts().stream().map(mark -> find(mark, due)).toList();
-        if (starts.isEmpty()) {
-            return CompletableFuture.completedFuture(bare);
-        }
+        
         if (!due.isEmpty()) {
             ask(due);
         }
@@ -121,9 +120,10 @@ final class StartRecords {
                 .thenApply(_ -> {
                     List<Long> rows =
                             starts.stream().map(start -> start.lastRow).toList();
-                    Token token = bare.withLastRows(rows);
+                    Token token = bare.inHistory(cluster.state().history().id());
+ token = rows.isEmpty() ? token : token.withLastRows(rows);
                     if (!rows.contains(Token.UNKNOWN)) {
-                        latest = new Completed(bare, token);
+                        latest.set(slot, new Completed(bare, token));
                     }
                     return token;
                 });

@@ -228,7 +228,7 @@ public final class Node implements AutoCloseable {
                 writes,
                 stages,
                 query.sql(),
-                query.shortReads().mapCuts(stages::forClient),
+                stages.forClients(query.shortReads()),
                 own(new Workers(own.cores())));
         new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);

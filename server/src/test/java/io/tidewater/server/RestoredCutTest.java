@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.TokenSet;
@@ -138,11 +139,94 @@ class RestoredCutTest {
                 .error(410, "POSITION_LOST");
     }
 
+    /** Each is what another cluster would give out if its epochs had met this one's: the first as it ran on, or a second restore. */
+    @Test
+    void theSamePositionsInAnotherHistoryAreLostOnEveryPath() {
+        Token own = Token.parse(cutOf(COUNT));
+        assertThat(historyOf(own)).isNotIn(Token.NO_HISTORY, firstHistory());
+
+        for (long other : List.of(firstHistory(), 7L)) {
+            TokenSet merged = new TokenSet();
+            merged.add(own);
+            merged.add(own.inHistory(other));
+            List<String> foreign = List.of(own.inHistory(other).toString());
+            for (String use : List.of("at", "after", "since")) {
+                post("/v1/sql", Map.of("sql", COUNT, use, foreign)).error(410, "POSITION_LOST");
+            }
+            post("/v1/sql", Map.of("sql", COUNT, "since", foreign, "follow", "durable")).error(410, "POSITION_LOST");
+            post("/v1/progress", Map.of("tokens", foreign)).error(410, "POSITION_LOST");
+            post("/v1/wait", Map.of("tokens", List.of(merged.token().toString()), "stage", "durable"))
+                    .error(410, "POSITION_LOST");
+            post("/v1/sql", Map.of("sql", "FROM lost", "after", foreign)).ok();
+        }
+        assertThat(count(Map.of("at", List.of(own.inHistory(Token.NO_HISTORY).toString())))).isEqualTo(3);
+    }
+
+    @Test
+    void aShortReadChecksTheHistoryOfAnAck() {
+        cluster.createTable(0, "meters (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
+        Token ack = Token.parse(
+                cluster.write(0, "meters", "timeout_ms=120000", "{\"id\": 7, \"ts\": \"2027-01-01 00:00:00\"}")
+                        .ok()
+                        .get("token")
+                        .asText());
+        String lookup = "SELECT id FROM meters WHERE id = 7";
+
+        Token cut = Token.parse(cutOfAShortRead(Map.of("sql", lookup, "after", List.of(ack.toString()))));
+
+        assertThat(historyOf(ack)).isEqualTo(historyOf(cut)).isNotIn(Token.NO_HISTORY, firstHistory());
+        post("/v1/sql", Map.of("sql", lookup, "after", List.of(ack.inHistory(7).toString())))
+                .error(410, "POSITION_LOST");
+    }
+
+    /** The first cluster could have altered the table after the copy, and this one could give that version to other columns. */
+    @Test
+    void aCutUnderASchemaFromBeyondTheForkIsNotReadAt() {
+        cluster.sql(0, "ALTER TABLE lost ADD COLUMN added BIGINT");
+        Cut altered = Token.parse(cutOf("FROM lost")).cuts().getFirst().withPositions(new long[1]);
+        List<String> tokens = List.of(Token.of(List.of(altered)).inHistory(firstHistory()).toString());
+
+        post("/v1/sql", Map.of("sql", "FROM lost", "at", tokens)).error(400, "INVALID_TOKEN");
+        post("/v1/sql", Map.of("sql", "FROM lost", "after", tokens)).ok();
+    }
+
+    @Test
+    void aStartRecordBeyondTheForkGivesWayToItsLastRow() {
+        Token before = Token.parse(cuts.getFirst());
+        Cut cut = before.cuts().getFirst();
+        long[] ahead = Arrays.stream(Token.parse(cutOf(COUNT)).cuts().getFirst().positions())
+                .map(position -> Position.of(Position.epoch(position), 0))
+                .toArray();
+        List<String> tokens = List.of(Token.of(List.of(cut.withPositions(ahead)))
+                .withLastRows(before.starts().stream().map(before.lastRows()::get).toList())
+                .inHistory(firstHistory())
+                .toString());
+
+        assertThat(count(Map.of("at", tokens))).isEqualTo(1);
+        assertThat(count(Map.of("since", tokens, "follow", "durable"))).isEqualTo(2);
+    }
+
+    @Test
+    void aTokenThatCountsDeletesIsRefused() {
+        Token cut = Token.parse(cutOf(COUNT));
+        Token counting = cut.withDeleteCounts(Map.of(cut.cuts().getFirst().tableId(), 1));
+
+        post("/v1/sql", Map.of("sql", COUNT, "at", List.of(counting.toString()))).error(400, "INVALID_TOKEN");
+    }
+
+    private static long firstHistory() {
+        return historyOf(Token.parse(durableCut));
+    }
+
+    private static long historyOf(Token token) {
+        return token.byHistory().keySet().iterator().next();
+    }
+
     @Test
     void theCutOfAShortReadNamesItsLastRowsToo() {
         cluster.createTable(0, "idle (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
 
-        assertThat(Token.parse(cutOfAShortRead()).lastRows().values()).containsExactly(Position.NONE);
+        assertThat(Token.parse(cutOfAShortRead(Map.of("sql", "SELECT id FROM idle WHERE id = 7"))).lastRows().values()).containsExactly(Position.NONE);
     }
 
     /** A watermark can still be from before the last failover, and replicas that are starved do not name last rows in time. */
@@ -163,11 +247,11 @@ class RestoredCutTest {
                 .asText();
     }
 
-    private static String cutOfAShortRead() {
+    private static String cutOfAShortRead(Map<String, ?> terms) {
         String[] cut = new String[1];
         InProcessCluster.eventually(() -> {
             long before = shortReads();
-            InProcessCluster.Answer answer = post("/v1/sql", Map.of("sql", "SELECT id FROM idle WHERE id = 7"));
+            InProcessCluster.Answer answer = post("/v1/sql", terms);
             cut[0] = answer.json().path("cut").asText();
             return answer.status() == 200 && shortReads() > before;
         });

@@ -65,7 +65,7 @@ final class Edits {
         }
     }
 
-    /** Makes the draft's tables and credentials those of the record. */
+    /** Makes the draft's tables, credentials and history those of the record. */
     static void copy(ClusterRecord record, Draft draft, Planner planner) {
         draft.tables()
                 .keySet()
@@ -79,6 +79,7 @@ final class Edits {
                     planner);
         }
         draft.setCredentials(record.credentials());
+        draft.setHistory(record.history());
     }
 
     private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft, long memoryBytes) {

@@ -1,5 +1,6 @@
 package io.tidewater.control.state;
 
+import io.tidewater.spi.cluster.History;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -39,7 +40,8 @@ public record Change(
         List<Long> droppedTables,
         @Nullable List<String> ring,
         @Nullable Map<String, String> credentials,
-        @Nullable Ledger ledger) {
+        @Nullable Ledger ledger,
+        @Nullable History history) {
     private static final byte PLAIN_FORMAT = 1;
     private static final byte DEFLATED_FORMAT = 2;
 
@@ -75,7 +77,8 @@ public record Change(
                 missing(from.tables(), to.tables()),
                 ifChanged(from.ring(), to.ring()),
                 ifChanged(from.credentials(), to.credentials()),
-                ifChanged(from.ledger(), to.ledger()));
+                ifChanged(from.ledger(), to.ledger()),
+ifChanged(from.cluster().history(), to.cluster().history()));
     }
 
     public static Change decode(byte[] bytes) {
@@ -124,15 +127,25 @@ public record Change(
         Map<Long, TablePlacement> newTables = new HashMap<>();
         tables.forEach(table ->
                 newTables.put(table.id(), apply(table, base.tables().get(table.id()))));
-        return new ControlState(
-                new ClusterState(
+        Ledger newLedger = Objects.requireNonNullElse(ledger, base.ledger());
+        return new ControlState(new ClusterState(
                         version,
                         incarnation,
                         merge(base.members(), newMembers, removedMembers),
-                        merge(base.tables(), newTables, droppedTables)),
+                        merge(base.tables(), newTables, droppedTables), historyAfter(base.cluster(), newLedger)),
                 Objects.requireNonNullElse(ring, base.ring()),
                 Objects.requireNonNullElse(credentials, base.credentials()),
-                Objects.requireNonNullElse(ledger, base.ledger()));
+                newLedger);
+    }
+
+    /** The changes of releases before 0.5.0 name none. */
+    private History historyAfter(ClusterState base, Ledger newLedger) {
+        if (history != null) {
+            return history;
+        }
+        return incarnation == base.incarnation() && !base.history().equals(History.NONE)
+                ? base.history()
+                : History.ofEarlierRelease(newLedger.clusterId(), incarnation);
     }
 
     private static TableChange between(@Nullable TablePlacement from, TablePlacement to) {

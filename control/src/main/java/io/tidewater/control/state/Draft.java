@@ -1,5 +1,6 @@
 package io.tidewater.control.state;
 
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -89,6 +90,7 @@ public final class Draft {
     private List<String> ring;
     private Map<String, String> credentials;
     private Ledger ledger;
+    private History history;
 
     public Draft(ControlState base) {
         this.base = base;
@@ -99,6 +101,7 @@ public final class Draft {
         ring = base.ring();
         credentials = base.credentials();
         ledger = base.ledger();
+        history = base.cluster().history();
     }
 
     /**
@@ -169,19 +172,23 @@ public final class Draft {
         ledger = value;
     }
 
+    public void setHistory(History value) {
+        history = value;
+    }
+
     /** If nothing differs from the base, the change keeps its version. */
     public Change toChange() {
         NavigableMap<Long, TablePlacement> placements = new TreeMap<>();
         tables.forEach((id, table) -> placements.put(
                 id, new TablePlacement(table.definition, table.assignments, table.committer, table.committerTerm)));
         ControlState unnumbered = new ControlState(
-                new ClusterState(base.version(), incarnation, members, placements), ring, credentials, ledger);
+                new ClusterState(base.version(), incarnation, members, placements, history), ring, credentials, ledger);
         if (unnumbered.equals(base)) {
             return Change.between(base, base);
         }
         return Change.between(
                 base,
                 new ControlState(
-                        new ClusterState(version, incarnation, members, placements), ring, credentials, ledger));
+                        new ClusterState(version, incarnation, members, placements, history), ring, credentials, ledger));
     }
 }

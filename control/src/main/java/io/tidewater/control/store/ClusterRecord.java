@@ -1,5 +1,6 @@
 package io.tidewater.control.store;
 
+import io.tidewater.spi.cluster.History;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param backedUpAtSecond if not 0, this is the record of a backup of that Unix time, which no cluster has taken up yet
  * @param displacedRuns those whose leases this record does not renew, since other runs have their nodes' IDs
  * @param downNodes those that the controller goes on without. One that reads its own ID here knows that it is cut off
+ * @param history that of the incarnation, with its ancestors
  */
 public record ClusterRecord(
         int formatVersion,
@@ -44,9 +46,10 @@ public record ClusterRecord(
         List<Long> createdTables,
         long backedUpAtSecond,
         List<Long> displacedRuns,
-        List<String> downNodes) {
-    /** Releases before 0.4.0 wrote format 1. They refuse this one, since they would drop the fields that they do not know. */
-    public static final int FORMAT_VERSION = 2;
+        List<String> downNodes,
+        History history) {
+    /** Releases before 0.5.0 wrote format 1 or 2. They refuse this one, since they would drop the fields that they do not know. */
+    public static final int FORMAT_VERSION = 3;
 
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = new ClusterRecord(
@@ -63,9 +66,7 @@ public record ClusterRecord(
             0,
             Map.of(),
             List.of(),
-            0,
-            List.of(),
-            List.of());
+            0, List.of(), List.of(), History.NONE);
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -89,6 +90,7 @@ public record ClusterRecord(
     private static final int FIELD_GAP = 1_000;
 
     public ClusterRecord {
+        history = Objects.requireNonNullElse(history, History.ofEarlierRelease(clusterId, incarnation));
         downNodes = Objects.requireNonNullElse(downNodes, List.of());
         displacedRuns = Objects.requireNonNullElse(displacedRuns, List.of());
         places = Objects.requireNonNullElse(places, Map.of());
@@ -137,8 +139,7 @@ public record ClusterRecord(
                 state.members().values().stream()
                         .filter(member -> !member.state().isRunning())
                         .map(Member::id)
-                        .sorted()
-                        .toList());
+                        .sorted().toList(), state.cluster().history());
     }
 
     /**
@@ -170,9 +171,7 @@ public record ClusterRecord(
                 0,
                 Map.of(),
                 List.of(),
-                Math.max(1, backedUpAt.getEpochSecond()),
-                List.of(),
-                List.of());
+                Math.max(1, backedUpAt.getEpochSecond()), List.of(), List.of(), history);
     }
 
     boolean isPlanted() {
@@ -201,8 +200,7 @@ public record ClusterRecord(
                 tables.stream()
                         .map(table -> table.skipping(
                                 Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK),
-                                fieldIds,
-                                clusterId))
+                                fieldIds))
                         .toList(),
                 droppedTables,
                 credentials,
@@ -214,12 +212,13 @@ public record ClusterRecord(
                 createdTables,
                 backedUpAtSecond,
                 displacedRuns,
-                downNodes);
+                downNodes,
+                history);
     }
 
     /**
      * Another cluster may have gone on from a copy of this record, and nothing in the store shows that. Each starts at an epoch
-     * of its own drawing, so that one's positions are lost in the other.
+     * of its own drawing, so that bare positions, which have no history ID, are kept apart too.
      */
     ClusterRecord skippingEpochs(long random) {
         return renumber(version, Math.addExact(epochCeiling, Math.floorMod(random, MAX_SKIPPED_EPOCHS)));
@@ -243,7 +242,14 @@ public record ClusterRecord(
                 createdTables,
                 0,
                 displacedRuns,
-                downNodes);
+                downNodes,
+                history);
+    }
+
+    ClusterRecord withHistory(History newHistory) {
+        return new ClusterRecord(
+                formatVersion, incarnation, version, epochCeiling, tables, droppedTables, credentials, ingestNodes, clusterId,
+                voters, claim, places, createdTables, backedUpAtSecond, displacedRuns, downNodes, newHistory);
     }
 
     /** For a backup, whose tables were each chosen at a moment of their own. */
@@ -264,7 +270,8 @@ public record ClusterRecord(
                 createdTables,
                 backedUpAtSecond,
                 displacedRuns,
-                downNodes);
+                downNodes,
+                history);
     }
 
     /** The same content, numbered above every version and epoch that can be in use. */
@@ -338,7 +345,8 @@ public record ClusterRecord(
                 createdTables,
                 backedUpAtSecond,
                 displacedRuns,
-                downNodes);
+                downNodes,
+                history);
     }
 
     @Override

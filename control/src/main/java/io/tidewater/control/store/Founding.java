@@ -1,5 +1,7 @@
 package io.tidewater.control.store;
 
+import java.util.List;
+import io.tidewater.spi.cluster.History;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -37,6 +39,7 @@ final class Founding {
     private final InstantSource wallClock;
     private final ClusterRecord found;
     private final long nonce;
+    private final long historyId;
     private final @Nullable String objection;
     private final LastRaise lastRaise;
     private final LastRaise.Voters others;
@@ -67,6 +70,7 @@ final class Founding {
         this.found = read.record();
         this.held = read;
         this.nonce = nonce;
+        this.historyId = around.random().nextLong(1, Long.MAX_VALUE);
         this.objection = objection == null ? objectionToRecord() : objection;
         this.lastRaise = around.lastRaise();
         this.others = around.others();
@@ -119,9 +123,12 @@ final class Founding {
         }
         epochFloor = from.epochCeiling();
         long clusterId = found.clusterId() == 0 ? nonce : found.clusterId();
+        History history = restoring
+                ? found.history().fork(historyId, found.epochCeiling(), found.tables())
+                : new History(historyId, List.of());
         // The claim stays in, or two who raised the same record at once would each take the result for their own.
         raised = write(
-                from.leap(incarnation)
+                from.leap(incarnation).withHistory(history)
                         .ownedBy(clusterId, voters)
                         .keptAt(Place.vouchable(leader.places(), voters.keySet()))
                         .withClaim(nonce),

@@ -1,5 +1,10 @@
 package io.tidewater.control.store;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.core.wire.Records;
+import io.tidewater.control.state.Change;
+import io.tidewater.spi.cluster.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
@@ -18,15 +23,16 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Clusters that came from one backup should share no number, but only a clock and a gap keep them apart. */
+/** Clusters that came from one backup or copy seldom share a number, and their histories keep them apart if they do. */
 class RestoredNumbersTest {
     private static final Instant TAKEN_AT = Instant.parse("2027-01-01T00:00:00Z");
     private static final TableDefinition TABLE = Tables.table(11, "readings", 1);
+    private static final History FIRST = new History(20, List.of());
     private static final ClusterRecord BACKUP = ClusterRecord.of(new ControlState(
-            new ClusterState(1, 1, Map.of(), Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n1", 1))),
+            new ClusterState(1, 1, Map.of(), Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n1", 1)), FIRST),
             List.of(),
             Map.of(),
-            Ledger.EMPTY));
+            Ledger.EMPTY.withEpochCeiling(ClusterRecord.EPOCH_HEADROOM)));
 
     /** A known issue, like the next, for Java clients before 0.4.0. Later ones name their columns in each write. */
     @Test
@@ -45,22 +51,53 @@ class RestoredNumbersTest {
         assertThat(schemaOf(restoredAfter(0)).lastFieldId() + 1).isEqualTo(lastSinceBackup);
     }
 
-    /** A known issue. A cluster's epochs start just above the ceiling of the record that it starts from. */
+    /** A cluster's epochs start just above the ceiling of the record that it starts from. */
     @Test
-    void expectedFailureOfTheEpochsOfARestoreThatMeetsAnEarlierOnesLeap() {
+    void aRestoreThatMeetsTheEpochsOfAnEarlierOneHasNoneOfItsPositions() {
         ClusterRecord first = restoredAfter(0);
-        ClusterRecord afterLosingItsDisks = first.leap(first.incarnation() + 1).skippingEpochs(7);
+        History once = BACKUP.history().fork(21, BACKUP.epochCeiling(), BACKUP.tables());
+        ClusterRecord leapt = first.leap(first.incarnation() + 1);
+        History afterLosingItsDisks = once.fork(22, leapt.epochCeiling(), leapt.tables());
+        History second = BACKUP.history().fork(23, BACKUP.epochCeiling(), BACKUP.tables());
+        int epoch = restoredAfter(ClusterRecord.EPOCH_HEADROOM + 7).epochCeiling() + 1;
 
-        assertThat(restoredAfter(ClusterRecord.EPOCH_HEADROOM + 7).epochCeiling())
-                .isEqualTo(afterLosingItsDisks.epochCeiling());
+        assertThat(leapt.skippingEpochs(7).epochCeiling() + 1).isEqualTo(epoch);
+        assertThat(second.shares(afterLosingItsDisks.id(), Position.of(epoch, 1))).isFalse();
+        assertThat(afterLosingItsDisks.shares(second.id(), Position.of(epoch, 1))).isFalse();
     }
 
-    /** A known issue. Positions below 2^53 leave room for only so many draws. */
+    /** Positions below 2^53 leave room for only so many draws. */
     @Test
-    void expectedFailureOfTheEpochsOfTwoClustersFromOnePlainCopyWhoseDrawsMeet() {
-        assertThat(BACKUP.skippingEpochs(7).epochCeiling())
-                .isEqualTo(BACKUP.skippingEpochs(7 + ClusterRecord.MAX_SKIPPED_EPOCHS)
-                        .epochCeiling());
+    void twoClustersFromOnePlainCopyWhoseDrawsMeetShareOnlyTheCopysPositions() {
+        History one = BACKUP.history().fork(21, BACKUP.epochCeiling(), BACKUP.tables());
+        History other = BACKUP.history().fork(22, BACKUP.epochCeiling(), BACKUP.tables());
+        long position = Position.of(BACKUP.skippingEpochs(7).epochCeiling() + 1, 1);
+
+        assertThat(one.shares(one.id(), position)).isTrue();
+        assertThat(one.shares(other.id(), position)).isFalse();
+        assertThat(one.shares(FIRST.id(), position)).isFalse();
+        assertThat(one.shares(FIRST.id(), Position.of(BACKUP.epochCeiling(), 1))).isTrue();
+        assertThat(one.idAt(position)).isEqualTo(one.id());
+        assertThat(one.idAt(Position.of(1, 1))).isEqualTo(FIRST.id());
+    }
+
+    /** The record of such a backup is renamed and renumbered before any node reads it. */
+    @Test
+    void aBackupOfAnEarlierReleaseIsOfTheHistoryThatItsClusterHasAfterAnUpgrade() {
+        ObjectMapper json = Records.configure(new ObjectMapper());
+        ObjectNode earlier = json.valueToTree(BACKUP.ownedBy(77, Map.of()));
+        earlier.remove("history");
+        ControlState upgraded = new Change(
+                        0, 1, 1, List.of(), List.of(), List.of(), List.of(), null, null, Ledger.EMPTY.withClusterId(77), null)
+                .applyTo(ControlState.EMPTY);
+
+        History planted = json.convertValue(earlier, ClusterRecord.class)
+                .restoredAt(TAKEN_AT, TAKEN_AT)
+                .planted(78, TAKEN_AT)
+                .takenUpAt(TAKEN_AT)
+                .history();
+
+        assertThat(planted).isEqualTo(upgraded.cluster().history()).isNotEqualTo(History.NONE);
     }
 
     @Test
@@ -96,31 +133,6 @@ class RestoredNumbersTest {
         assertThat(restored.incarnation()).isGreaterThan(restoredAfter(0).incarnation() + 1);
         assertThat(restored.planted(2, TAKEN_AT).takenUpAt(Instant.EPOCH).incarnation())
                 .isEqualTo(restored.incarnation());
-    }
-
-    /** Nodes of the backup's cluster may still run on the same store, and save pieces of rows that the backup lacks. */
-    @Test
-    void viewsAndIndexesOfARestoreHaveIdsOfTheirOwn() {
-        TableDefinition table = new TableDefinition(
-                11,
-                "readings",
-                1,
-                1,
-                TABLE.schemas(),
-                TableDefinition.NO_FIELD,
-                TableDefinition.NO_FIELD,
-                0,
-                List.of(new ViewDefinition(100, "totals", "", 1)),
-                List.of(new IndexDefinition(200, "words", 3, Stemming.NONE)));
-
-        TableDefinition restored = BACKUP.withTables(List.of(table))
-                .planted(7, TAKEN_AT)
-                .takenUpAt(TAKEN_AT)
-                .tables()
-                .getFirst();
-
-        assertThat(restored.views().getFirst().id()).isPositive().isNotEqualTo(100);
-        assertThat(restored.indexes().getFirst().id()).isPositive().isNotEqualTo(200);
     }
 
     private static ClusterRecord restoredAfter(int seconds) {

@@ -1,5 +1,7 @@
 package io.tidewater.derived.store;
 
+import io.tidewater.spi.cluster.History;
+import io.tidewater.core.Token;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
@@ -29,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param oldestAdmitted a piece whose key has an older version is not entered any more, which makes it safe to delete one
  *     that is not named here
  * @param pieces oldest first. Ranges whose rows have all expired have none
+ * @param historyId of the cluster that wrote it to the store. Only the store's copy is sure to have the right one
  */
 public record Manifest(
-        int format, long version, long[] boundary, long floorMicros, long oldestAdmitted, List<Entry> pieces) {
+        int format, long version, long[] boundary, long floorMicros, long oldestAdmitted, List<Entry> pieces, long historyId) {
     private static final int FORMAT = 1;
 
     /** The last byte, after a checksum. Releases before 0.4.0 wrote none, and Smile ends an object with another byte. */
@@ -43,7 +46,7 @@ public record Manifest(
     public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
 
     public static Manifest empty(int partitionCount) {
-        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of());
+        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY);
     }
 
     /** Empty if it is damaged. */
@@ -121,7 +124,16 @@ public record Manifest(
 
     /** Starts from nothing at a later version, which every node takes in place of the one that it knows. */
     Manifest anew(long laterVersion) {
-        return new Manifest(FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of());
+        return new Manifest(FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of(), historyId);
+    }
+
+    Manifest inHistory(long other) {
+        return new Manifest(format, version, boundary, floorMicros, oldestAdmitted, pieces, other);
+    }
+
+    /** Whether its positions, if they are durable in this history, are those of the rows that it was made from. */
+    boolean isSharedBy(History history) {
+        return Arrays.stream(boundary).allMatch(position -> history.shares(historyId, position));
     }
 
     private boolean admits(@Nullable Entry piece) {
@@ -130,6 +142,6 @@ public record Manifest(
 
     private Manifest next(long[] newBoundary, long floor, long admitted, List<Entry> newPieces) {
         return new Manifest(
-                FORMAT, version + 1, newBoundary, Math.max(floorMicros, floor), admitted, List.copyOf(newPieces));
+                FORMAT, version + 1, newBoundary, Math.max(floorMicros, floor), admitted, List.copyOf(newPieces), historyId);
     }
 }

@@ -197,7 +197,7 @@ public final class Manifests implements AutoCloseable {
             }
             ManifestLog.News news = new ManifestLog.News(base, base.version(), applied);
             if (!applied.isEmpty() || base.version() != current.manifest.version()) {
-                Optional<String> etag = store.putIf(id.manifestKey(), edited.toBytes(), current.etag, step());
+                Optional<String> etag = put(edited, current.etag, step());
                 if (etag.isPresent()) {
                     written = new Stored(edited, etag.get());
                     if (isLost) {
@@ -232,23 +232,28 @@ public final class Manifests implements AutoCloseable {
     }
 
     /**
-     * The only way by which a manifest comes from the store. One with rows that the table lacks, as an old copy of that does, is
-     * replaced by an empty one at once.
+     * The only way by which a manifest comes from the store. One with rows that the table lacks, as an old copy of that does,
+     * or with another history's, is replaced by an empty one at once.
      */
     private Stored read(Deadline deadline) {
         while (true) {
             Stored found = fetch(deadline);
             long version = found.manifest.version();
-            if (version == 0 || catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline)) {
+            if (version == 0 || (found.manifest.isSharedBy(cluster.state().history()) && catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline))) {
                 return found;
             }
             Manifest empty = emptyAfter(Manifest.empty(partitionCount), version);
-            Optional<String> etag = store.putIf(id.manifestKey(), empty.toBytes(), found.etag, deadline);
+            Optional<String> etag = put(empty, found.etag, deadline);
             if (etag.isPresent()) {
                 LOG.warn("{} has rows that its table lacks, so its pieces are made again", id.manifestKey());
                 return new Stored(empty, etag.get());
             }
         }
+    }
+
+    private Optional<String> put(Manifest manifest, @Nullable String etag, Deadline deadline) {
+        byte[] bytes = manifest.inHistory(cluster.state().history().id()).toBytes();
+        return store.putIf(id.manifestKey(), bytes, etag, deadline);
     }
 
     private static Manifest emptyAfter(Manifest manifest, long knownVersion) {

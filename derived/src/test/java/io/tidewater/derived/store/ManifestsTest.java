@@ -1,5 +1,9 @@
 package io.tidewater.derived.store;
 
+import io.tidewater.core.Position;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -98,14 +102,46 @@ class ManifestsTest {
         }
     }
 
+    /** Both clusters have ten durable rows at the same positions. */
+    @Test
+    void aManifestOfAnotherHistoryIsReplacedAndAnAncestorsIsKeptUpToTheFork() {
+        History first = new History(1, List.of());
+        long end = Position.of(5, 10);
+        Map<History, Boolean> kept = Map.of(
+                first, true,
+                first.fork(2, 5, List.of()), true,
+                first.fork(3, 4, List.of()), false,
+                new History(4, List.of()), false);
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers(node.context())) {
+            kept.forEach((history, isKept) -> {
+                Manifest saved = Manifest.empty(1).append(PositionRanges.of(0, 0, end), entry(), Floors.NO_TIME);
+                store.put(STAGE.manifestKey(), saved.inHistory(first.id()).toBytes(), deadline());
+                try (Manifests manifests = open(node, workers, end, history)) {
+                    Manifest found = commit(manifests, new Edit.Lose("another"));
+
+                    assertThat(found.boundary()).containsExactly(isKept ? end : 0);
+                    assertThat(found.historyId()).isEqualTo(isKept ? first.id() : history.id());
+                }
+            });
+        }
+    }
+
     private Manifests open(LoopbackNode node, Workers workers, long durableEnd) {
+        return open(node, workers, durableEnd, History.NONE);
+    }
+
+    private Manifests open(LoopbackNode node, Workers workers, long durableEnd, History history) {
+        ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(), history);
+        Cluster cluster = (Cluster)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> state);
         InvocationHandler isDurable = (_, _, arguments) -> ((long[]) arguments[1])[0] <= durableEnd;
         Catalog catalog = (Catalog)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Catalog.class}, isDurable);
         return new Manifests(
                 STAGE,
                 1,
-                new Neighbours(node.context(), null, null, null, catalog, store, null, null, null),
+                new Neighbours(node.context(), cluster, null, null, catalog, store, null, null, null),
                 workers,
                 _ -> {});
     }

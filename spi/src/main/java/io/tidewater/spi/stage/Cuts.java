@@ -31,7 +31,15 @@ public interface Cuts {
     CompletableFuture<Chosen> choose(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
 
-    /** The token as a client gets it, with its {@linkplain Token#lastRows last rows}. It does not fail, and seldom waits. */
+    /**
+     * The tokens as {@link #choose} takes them for this table: one from before a restore may name its rows by other positions. It
+     * fails with POSITION_LOST if one has rows of another {@linkplain io.tidewater.spi.cluster.History history}.
+     */
+    default List<Token> admit(List<Token> tokens, long tableId) {
+        return tokens;
+    }
+
+    /** The token as a client gets it, with its history and {@linkplain Token#lastRows last rows}. It does not fail, and seldom waits. */
     default CompletableFuture<Token> forClient(Token token) {
         return CompletableFuture.completedFuture(token);
     }

@@ -9,10 +9,6 @@ public record IndexDefinition(long id, String name, int fieldId, Stemming stemmi
         stemming = Objects.requireNonNullElse(stemming, Stemming.NONE);
     }
 
-    IndexDefinition withId(long other) {
-        return new IndexDefinition(other, name, fieldId, stemming);
-    }
-
     public String stageName() {
         return "index:" + name;
     }

@@ -104,11 +104,8 @@ public record TableDefinition(
                 value);
     }
 
-    /**
-     * The next revision, with the same columns. It leaves out the versions below this one, and so many field IDs. Views and indexes
-     * get other IDs by a positive random {@code salt}, so no piece that another cluster saves is theirs.
-     */
-    public TableDefinition skipping(int leastVersion, int fieldIds, long salt) {
+    /** The next revision, with the same columns. It leaves out the versions below this one, and so many field IDs. */
+    public TableDefinition skipping(int leastVersion, int fieldIds) {
         Schema last = schema();
         Schema next =
                 new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId() + fieldIds);
@@ -121,8 +118,8 @@ public record TableDefinition(
                 timeFieldId,
                 keyFieldId,
                 retentionMillis,
-                views.stream().map(view -> view.withId(view.id() ^ salt)).toList(),
-                indexes.stream().map(index -> index.withId(index.id() ^ salt)).toList(),
+                views,
+                indexes,
                 plainViews,
                 floorCount,
                 floorIsDue,

@@ -39,10 +39,6 @@ public record ViewDefinition(long id, String name, String sql, int schemaVersion
                 : new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1);
     }
 
-    ViewDefinition withId(long other) {
-        return new ViewDefinition(other, name, sql, schemaVersion, layoutChanges);
-    }
-
     public String stageName() {
         return "view:" + name;
     }

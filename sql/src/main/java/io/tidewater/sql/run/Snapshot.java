@@ -43,7 +43,11 @@ final class Snapshot {
         this.query = query;
         this.readers = readers;
         QueryRequest request = query.request();
-        since = new Since(request.since(), tableIds);
+        List<Token> starts = request.since();
+        for (long tableId : starts.isEmpty() ? List.<Long>of() : tableIds) {
+            starts = readers.cuts().get().admit(starts, tableId);
+        }
+        since = new Since(starts, tableIds);
         at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
         Map<Long, CompletableFuture<Cuts.Chosen>> choices =
                 query.once(Set.copyOf(tableIds), () -> beginChoosing(tableIds));
