@@ -1,19 +1,19 @@
 package io.tidewater.control;
 
-import java.util.Map;
-import io.tidewater.core.Token;
-import io.tidewater.spi.cluster.History;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Position;
+import io.tidewater.core.Token;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.History;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The numbers from which a cluster goes on after a restore from a backup or a plain copy. */
@@ -32,7 +32,8 @@ class FirstEpochsTest extends ClusterFixture {
         assertThat(Position.of(first, 0)).isLessThan(1L << 53);
         History once = history();
         assertThat(List.of(goOnFrom(copy), goOnFrom(copy))).anyMatch(later -> later != first);
-        assertThat(List.of(Token.NO_HISTORY, copied.id(), once.id(), history().id())).doesNotHaveDuplicates();
+        assertThat(List.of(Token.NO_HISTORY, copied.id(), once.id(), history().id()))
+                .doesNotHaveDuplicates();
         assertThat(history().ancestors())
                 .isEqualTo(once.ancestors())
                 .containsExactly(new History.Ancestor(copied.id(), ceiling, Map.of(READINGS.id(), 1)));

@@ -147,6 +147,12 @@ public final class Token {
                 old.marks, old.cuts, noneIfAll(UNKNOWN, rows), old.onlyCovers, old.histories, old.deleteCounts));
     }
 
+    /** Whether it names the last row of each of its start records. */
+    public boolean hasAllLastRows() {
+        List<Long> rows = content().lastRows;
+        return rows.isEmpty() ? starts().isEmpty() : !rows.contains(UNKNOWN);
+    }
+
     /** The same with those of these {@link #lastRows} that are of its own start records. */
     public Token withLastRows(Map<Mark, Long> rows) {
         return withLastRows(starts().stream()

@@ -365,6 +365,7 @@ final class CutChooser {
         }
 
         private synchronized List<Integer> take(String node, StageProtocol.Replicated answer, List<Integer> asked) {
+            starts.learn(tableId, answer.partitions(), answer.positions(), answer.lastRows());
             heardOthers = heardOthers || isolation.isOther(node);
             answers++;
             schemaVersion = Math.max(schemaVersion, answer.schemaVersion());

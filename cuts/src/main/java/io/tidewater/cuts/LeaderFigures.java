@@ -71,10 +71,12 @@ final class LeaderFigures {
 
     private final Cluster cluster;
     private final StageSources sources;
+    private final StartRecords starts;
     private final Task sampling;
     private final Map<Long, TableState> tables = new ConcurrentHashMap<>();
 
-    LeaderFigures(Cluster cluster, StageSources sources, Background background, Executor threads) {
+    LeaderFigures(Cluster cluster, StageSources sources, StartRecords starts, Background background, Executor threads) {
+        this.starts = starts;
         this.cluster = cluster;
         this.sources = sources;
         sampling = background.task("Sampling lag", Background.NO_TABLE, threads, this::tick);
@@ -117,18 +119,31 @@ final class LeaderFigures {
     }
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
-        return sources.logs().provePositions(tableId).thenApply(positions -> withSchema(tableId, positions));
+        return sources.logs().provePositions(tableId).thenCompose(positions -> answer(tableId, positions));
     }
 
     /** For the partitions that this node follows from a late leader. */
     CompletableFuture<StageProtocol.Replicated> vouched(long tableId, String leaderId) {
-        return sources.logs()
-                .provePositionsFor(tableId, leaderId)
-                .thenApply(positions -> withSchema(tableId, positions));
+        return sources.logs().provePositionsFor(tableId, leaderId).thenCompose(positions -> answer(tableId, positions));
     }
 
-    private StageProtocol.Replicated withSchema(long tableId, long[] positions) {
-        return StageProtocol.Replicated.of(schemaVersion(tableId), positions);
+    private CompletableFuture<StageProtocol.Replicated> answer(long tableId, long[] positions) {
+        StageProtocol.Replicated proved = StageProtocol.Replicated.of(schemaVersion(tableId), positions);
+        return starts.lastRowsHere(tableId, proved.partitions(), proved.positions())
+                .thenApply(proved::withLastRows);
+    }
+
+    private CompletableFuture<StageProtocol.Figures> withLastRows(long tableId, StageProtocol.Figures figures) {
+        List<CompletableFuture<StageProtocol.StageFigures>> stages = figures.stages().stream()
+                .map(stage -> starts.lastRowsHere(tableId, figures.partitions(), stage.positions())
+                        .thenApply(stage::withLastRows))
+                .toList();
+        return CompletableFuture.allOf(stages.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new StageProtocol.Figures(
+                        figures.schemaVersion(),
+                        figures.partitions(),
+                        stages.stream().map(CompletableFuture::join).toList(),
+                        figures.changeCount()));
     }
 
     /** A node takes no row of a schema that it has not heard of, so this covers all positions that were read before it. */
@@ -176,7 +191,8 @@ final class LeaderFigures {
                                                 : ofLater(stage, read.get(stage), led, state, confirmedEpochs))
                                         .toList(),
                                 changeCount),
-                        executor);
+                        executor)
+                .thenCompose(figures -> withLastRows(table.id(), figures));
     }
 
     private static StageProtocol.StageFigures ofLog(Stage stage, List<LedPartition> led) {

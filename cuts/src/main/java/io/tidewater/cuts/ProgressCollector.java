@@ -23,13 +23,15 @@ final class ProgressCollector {
     private static final long PATIENCE_MILLIS = 1_000;
 
     private final TablePlacement table;
+    private final StartRecords starts;
     private final Map<Stage, TableProgress.OfStage> stages = new LinkedHashMap<>();
     private final Map<String, Long> changeCounts = new HashMap<>();
     private final BitSet answered = new BitSet();
     private int schemaVersion;
     private boolean finished;
 
-    private ProgressCollector(TablePlacement table) {
+    private ProgressCollector(TablePlacement table, StartRecords starts) {
+        this.starts = starts;
         this.table = table;
         this.schemaVersion = table.definition().schema().version();
         int count = table.definition().partitionCount();
@@ -46,8 +48,9 @@ final class ProgressCollector {
             TablePlacement table,
             TableMemory memory,
             FloorsInForce floors,
+            StartRecords starts,
             Deadline deadline) {
-        ProgressCollector collector = new ProgressCollector(table);
+        ProgressCollector collector = new ProgressCollector(table, starts);
         long tableId = table.definition().id();
         CompletableFuture<Floors> inForce =
                 floors.orLastKnown(table.definition(), deadline.atMostMillis(PATIENCE_MILLIS));
@@ -75,6 +78,7 @@ final class ProgressCollector {
             changeCounts.put(nodeId, figures.changeCount());
             schemaVersion = Math.max(schemaVersion, figures.schemaVersion());
             for (StageProtocol.StageFigures from : figures.stages()) {
+                starts.learn(table.definition().id(), figures.partitions(), from.positions(), from.lastRows());
                 TableProgress.OfStage to = stages.get(from.stage());
                 for (int index = 0; to != null && index < figures.partitions().length; index++) {
                     int partition = figures.partitions()[index];

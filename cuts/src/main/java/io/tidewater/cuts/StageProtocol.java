@@ -9,6 +9,7 @@ import io.tidewater.cuts.route.Round;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -23,8 +24,19 @@ final class StageProtocol {
         static final After NOTHING = new After(List.of(), 0);
     }
 
-    /** The replicated positions that a leader can prove, and the newest schema that it has heard of. */
-    record Replicated(int schemaVersion, int[] partitions, long[] positions) {
+    /**
+     * The replicated positions that a leader can prove, and the newest schema that it has heard of.
+     *
+     * @param lastRows as {@link StartRecords#lastRowsHere} gives them
+     */
+    record Replicated(int schemaVersion, int[] partitions, long[] positions, long[] lastRows) {
+        Replicated(int schemaVersion, int[] partitions, long[] positions) {
+            this(schemaVersion, partitions, positions, new long[0]);
+        }
+
+        Replicated withLastRows(long[] rows) {
+            return new Replicated(schemaVersion, partitions, positions, rows);
+        }
         /** Leaves out the partitions that have -1. */
         static Replicated of(int schemaVersion, long[] byPartition) {
             int count = 0;
@@ -43,7 +55,15 @@ final class StageProtocol {
     }
 
     /** One stage on one leader, in the order of {@link Figures#partitions}. */
-    record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {}
+    record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason, long[] lastRows) {
+        StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {
+            this(stage, positions, lagMillis, reason, new long[0]);
+        }
+
+        StageFigures withLastRows(long[] rows) {
+            return new StageFigures(stage, positions, lagMillis, reason, rows);
+        }
+    }
 
     /** The schema is read after the positions, so it covers them. */
     record Figures(int schemaVersion, int[] partitions, List<StageFigures> stages, long changeCount) {}
@@ -66,15 +86,19 @@ final class StageProtocol {
 
     private static final Codec<Replicated> REPLICATED = Codecs.of(
             (answer, out) -> {
-                out.writeInt(answer.schemaVersion()).ensureWritable(12 * answer.partitions().length);
+                out.writeInt(answer.schemaVersion()).writeInt(answer.lastRows().length);
+                out.ensureWritable(8 * answer.lastRows().length + 12 * answer.partitions().length);
+                Arrays.stream(answer.lastRows()).forEach(out::writeLong);
                 for (int index = 0; index < answer.partitions().length; index++) {
                     out.writeInt(answer.partitions()[index]).writeLong(answer.positions()[index]);
                 }
             },
             in -> {
                 int schemaVersion = in.readInt();
+                long[] lastRows = new long[in.readInt()];
+                Arrays.setAll(lastRows, _ -> in.readLong());
                 int count = in.readableBytes() / 12;
-                Replicated answer = new Replicated(schemaVersion, new int[count], new long[count]);
+                Replicated answer = new Replicated(schemaVersion, new int[count], new long[count], lastRows);
                 for (int index = 0; index < count; index++) {
                     answer.partitions()[index] = in.readInt();
                     answer.positions()[index] = in.readLong();

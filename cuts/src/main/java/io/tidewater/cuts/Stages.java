@@ -1,7 +1,5 @@
 package io.tidewater.cuts;
 
-import io.tidewater.spi.sql.ShortReads;
-import java.util.Optional;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -19,6 +17,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,12 +70,12 @@ public final class Stages implements Cuts {
         this.executor = timer;
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
-        this.starts = new StartRecords(fanout, cluster);
+        this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
         this.chooser = new CutChooser(
                 fanout, router, catalog, tables, floors, starts, new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
-        LeaderFigures figures = new LeaderFigures(cluster, sources, node.background(), timer);
+        LeaderFigures figures = new LeaderFigures(cluster, sources, starts, node.background(), timer);
         new LagGauges(node, cluster, figures, timer);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
 
@@ -127,9 +127,13 @@ public final class Stages implements Cuts {
         return new TokenCheck(cluster.state().history());
     }
 
-    /** Short reads compare positions as they are, so they get only the tokens that allow it. Their cuts leave as any other does. */
+    /**
+     * Short reads compare positions as they are, so they get only the tokens that allow it. An answer whose cut would lack a last
+     * row is dropped, since the general path gets that with its positions.
+     */
     public ShortReads forClients(ShortReads reads) {
-        ShortReads completed = reads.mapCuts(this::forClient);
+        ShortReads completed = reads.mapCuts(
+                cut -> forClient(cut).thenApply(token -> Optional.of(token).filter(Token::hasAllLastRows)));
         return (request, access) -> check().passes(request.after())
                 ? completed.answer(request, access)
                 : CompletableFuture.completedFuture(Optional.empty());
@@ -254,8 +258,8 @@ public final class Stages implements Cuts {
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
-                .thenCompose(
-                        table -> ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, deadline));
+                .thenCompose(table ->
+                        ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, starts, deadline));
     }
 
     /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */
@@ -276,7 +280,10 @@ public final class Stages implements Cuts {
                         .thenCompose(table -> {
                             requireAnyRight(access, table.definition());
                             List<Token> own = admit(tokens, tableId);
-return StartRecords.orWithout(own, await(table.definition(), own, stageName, deadline), lowered -> await(table.definition(), lowered.apply(own), stageName, deadline));
+                            return StartRecords.orWithout(
+                                    own,
+                                    await(table.definition(), own, stageName, deadline),
+                                    lowered -> await(table.definition(), lowered.apply(own), stageName, deadline));
                         })
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -294,7 +301,10 @@ return StartRecords.orWithout(own, await(table.definition(), own, stageName, dea
                 .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
                     requireAnyRight(access, table.definition());
                     List<Token> own = admit(tokens, tableId);
-return StartRecords.orWithout(own, progressOf(table.definition(), own, deadline), lowered -> progressOf(table.definition(), lowered.apply(own), deadline));
+                    return StartRecords.orWithout(
+                            own,
+                            progressOf(table.definition(), own, deadline),
+                            lowered -> progressOf(table.definition(), lowered.apply(own), deadline));
                 }))
                 .toList();
     }

@@ -10,8 +10,11 @@ import io.tidewater.cuts.route.Round;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.Fanout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,18 +27,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps tokens good through a restore that loses start records and none of their rows. Tokens leave with the last row before
- * each start record, and are checked by those rows if the records are gone. What precedes a start record never changes, so
- * any replica can say it, and is asked once.
+ * each start record, and are checked by those rows if the records are gone. What precedes a start record never changes, so it
+ * is remembered.
+ *
+ * <p>A node that proves a position for a cut or a watermark has the log, and gives the last row in the same answer. For a start
+ * record that came by another way, in a short read or from the catalog, the replicas are asked once, and then the catalog.
  */
 final class StartRecords {
     /** For replicas that are busy. The fan-out gives up on those that are frozen or cut off after a second. */
     private static final long ASK_MILLIS = 5_000;
 
     private static final long ASK_AGAIN_MILLIS = 1_000;
+    private static final long CATALOG_MILLIS = 1_000;
     /** For each partition, since stages and readers of old cuts can stand in different epochs. */
     private static final int KEPT_EPOCHS = 4;
 
@@ -51,17 +60,28 @@ final class StartRecords {
         Start(Token.Mark mark) {
             this.mark = mark;
         }
+
+        void learn(long row) {
+            if (row != Token.UNKNOWN) {
+                lastRow = row;
+                asked.complete(null);
+            }
+        }
     }
 
     private record Completed(Token bare, Token token) {}
 
     private final Fanout fanout;
     private final Cluster cluster;
+    private final HotTier hotTier;
+    private final Catalog catalog;
     private final Map<Long, AtomicReferenceArray<@Nullable Start>> tables = new ConcurrentHashMap<>();
     /** By thread. Thousands of answers in a row may share a token, whose text is then made once. */
     private final AtomicReferenceArray<@Nullable Completed> latest = new AtomicReferenceArray<>(64);
 
-    StartRecords(Fanout fanout, Cluster cluster) {
+    StartRecords(Fanout fanout, Cluster cluster, HotTier hotTier, Catalog catalog) {
+        this.hotTier = hotTier;
+        this.catalog = catalog;
         this.fanout = fanout;
         this.cluster = cluster;
         cluster.subscribe(state -> tables.keySet().retainAll(state.tables().keySet()));
@@ -101,15 +121,61 @@ final class StartRecords {
         return lastRows;
     }
 
+    /** For positions that this node's log has, the last row before each that is a start record's, in their order. */
+    CompletableFuture<long[]> lastRowsHere(long tableId, int[] partitions, long[] positions) {
+        long[] rows = knownLastRows(tableId, partitions, positions);
+        if (Arrays.stream(rows).noneMatch(row -> row == Token.UNKNOWN)) {
+            return CompletableFuture.completedFuture(rows);
+        }
+        List<Token.Mark> starts = startsAmong(positions)
+                .mapToObj(index -> new Token.Mark(tableId, partitions[index], positions[index]))
+                .toList();
+        return hotTier.lastRowsBefore(starts).thenApply(found -> {
+            long[] given = found.stream().mapToLong(Long::longValue).toArray();
+            learn(tableId, partitions, positions, given);
+            return given;
+        });
+    }
+
+    /** Takes what {@link #lastRowsHere} gave, on any node. */
+    void learn(long tableId, int[] partitions, long[] positions, long[] lastRows) {
+        AtomicReferenceArray<@Nullable Start> kept = keptOf(tableId);
+        for (int index = 0, next = 0; next < lastRows.length; index++) {
+            if (Position.isStart(positions[index])) {
+                long row = lastRows[next++];
+                Start start = get(kept, partitions[index], positions[index]);
+                if (row != Token.UNKNOWN && (start == null || start.lastRow != row)) {
+                    (start == null ? add(kept, new Token.Mark(tableId, partitions[index], positions[index])) : start)
+                            .learn(row);
+                }
+            }
+        }
+    }
+
+    private long[] knownLastRows(long tableId, int[] partitions, long[] positions) {
+        AtomicReferenceArray<@Nullable Start> kept = keptOf(tableId);
+        return startsAmong(positions)
+                .mapToLong(index -> {
+                    Start start = get(kept, partitions[index], positions[index]);
+                    return start == null ? Token.UNKNOWN : start.lastRow;
+                })
+                .toArray();
+    }
+
+    private static IntStream startsAmong(long[] positions) {
+        return IntStream.range(0, positions.length).filter(index -> Position.isStart(positions[index]));
+    }
+
+    /** The token as a client gets it: in this history, and with its last rows unless nobody can name them now. */
     CompletableFuture<Token> complete(Token bare) {
         int slot = (int) (Thread.currentThread().threadId() % latest.length());
- Completed known = latest.get(slot);
+        Completed known = latest.get(slot);
         if (known != null && known.bare().equals(bare)) {
             return CompletableFuture.completedFuture(known.token());
         }
         List<Start> due = new ArrayList<>();
         List<Start> starts = bare.starts().stream().map(mark -> find(mark, due)).toList();
-        
+
         if (!due.isEmpty()) {
             ask(due);
         }
@@ -121,7 +187,7 @@ final class StartRecords {
                     List<Long> rows =
                             starts.stream().map(start -> start.lastRow).toList();
                     Token token = bare.inHistory(cluster.state().history().id());
- token = rows.isEmpty() ? token : token.withLastRows(rows);
+                    token = rows.isEmpty() ? token : token.withLastRows(rows);
                     if (!rows.contains(Token.UNKNOWN)) {
                         latest.set(slot, new Completed(bare, token));
                     }
@@ -129,17 +195,40 @@ final class StartRecords {
                 });
     }
 
+    private AtomicReferenceArray<@Nullable Start> keptOf(long tableId) {
+        AtomicReferenceArray<@Nullable Start> kept = tables.get(tableId);
+        if (kept != null) {
+            return kept;
+        }
+        TablePlacement table = cluster.state().tables().get(tableId);
+        return table == null
+                ? new AtomicReferenceArray<>(1)
+                : tables.computeIfAbsent(
+                        tableId,
+                        _ -> new AtomicReferenceArray<>(
+                                KEPT_EPOCHS * table.assignments().size()));
+    }
+
+    private static int slotOf(AtomicReferenceArray<@Nullable Start> kept, int partition, long position) {
+        return (KEPT_EPOCHS * partition + Position.epoch(position) % KEPT_EPOCHS) % kept.length();
+    }
+
+    private static @Nullable Start get(AtomicReferenceArray<@Nullable Start> kept, int partition, long position) {
+        Start start = kept.get(slotOf(kept, partition, position));
+        return start != null && start.mark.position() == position && start.mark.partition() == partition ? start : null;
+    }
+
+    private static Start add(AtomicReferenceArray<@Nullable Start> kept, Token.Mark mark) {
+        Start start = new Start(mark);
+        kept.set(slotOf(kept, mark.partition(), mark.position()), start);
+        return start;
+    }
+
     private Start find(Token.Mark mark, List<Start> due) {
-        AtomicReferenceArray<@Nullable Start> kept = tables.computeIfAbsent(mark.tableId(), tableId -> {
-            TablePlacement table = cluster.state().tables().get(tableId);
-            return new AtomicReferenceArray<>(
-                    KEPT_EPOCHS * (table == null ? 1 : table.assignments().size()));
-        });
-        int slot = (KEPT_EPOCHS * mark.partition() + Position.epoch(mark.position()) % KEPT_EPOCHS) % kept.length();
-        Start start = kept.get(slot);
-        if (start == null || !start.mark.equals(mark)) {
-            start = new Start(mark);
-            kept.set(slot, start);
+        AtomicReferenceArray<@Nullable Start> kept = keptOf(mark.tableId());
+        Start start = get(kept, mark.partition(), mark.position());
+        if (start == null) {
+            start = add(kept, mark);
             due.add(start);
         } else if (start.lastRow == Token.UNKNOWN && start.askAgain.hasPassed()) {
             start.askAgain = Deadline.afterMillis(ASK_AGAIN_MILLIS);
@@ -177,16 +266,34 @@ final class StartRecords {
                         .whenComplete((rows, _) -> take(byNode.getOrDefault(node, List.of()), rows)));
     }
 
-    private static void take(List<Start> starts, @Nullable List<Long> rows) {
+    private void take(List<Start> starts, @Nullable List<Long> rows) {
+        List<Start> unknown = new ArrayList<>();
         for (int index = 0; index < starts.size(); index++) {
             Start start = starts.get(index);
-            boolean isKnown = rows != null && rows.get(index) != Token.UNKNOWN;
-            if (rows != null && isKnown) {
-                start.lastRow = rows.get(index);
+            start.learn(rows == null ? Token.UNKNOWN : rows.get(index));
+            if (start.unanswered.decrementAndGet() == 0 && !start.asked.isDone()) {
+                unknown.add(start);
             }
-            if (start.unanswered.decrementAndGet() == 0 || isKnown) {
-                start.asked.complete(null);
-            }
+        }
+        unknown.stream()
+                .collect(Collectors.groupingBy(start -> start.mark.tableId()))
+                .forEach((tableId, some) -> Thread.startVirtualThread(() -> askCatalog(tableId, some)));
+    }
+
+    /** A partition without replicas is read at the catalog's boundary, which a restore of an older backup can lose too. */
+    private void askCatalog(long tableId, List<Start> starts) {
+        try {
+            Map<Token.Mark, Long> rows = catalog.isStoreDown()
+                    ? Map.of()
+                    : catalog.lastRowsBefore(
+                            tableId,
+                            starts.stream().map(start -> start.mark).toList(),
+                            Deadline.afterMillis(CATALOG_MILLIS));
+            starts.forEach(start -> start.learn(rows.getOrDefault(start.mark, Token.UNKNOWN)));
+        } catch (TidewaterException _) {
+            // The store is out of reach as well, and the token leaves without these rows.
+        } finally {
+            starts.forEach(start -> start.asked.complete(null));
         }
     }
 }

@@ -39,7 +39,8 @@ record TokenCheck(History history) {
         for (Token token : tokens) {
             if (token.deleteCounts().getOrDefault(tableId, 0) != 0) {
                 throw new TidewaterException(
-                        ErrorCode.INVALID_TOKEN, "The token counts DELETE statements, which this release does not have");
+                        ErrorCode.INVALID_TOKEN,
+                        "The token counts DELETE statements, which this release does not have");
             }
             token.byHistory().forEach((historyId, part) -> admitted.add(upToFork(part, historyId, tableId)));
         }
@@ -62,8 +63,8 @@ record TokenCheck(History history) {
     private Token upToFork(Token token, long historyId, long tableId) {
         Map<Token.Mark, Long> lastRows = token.lastRows();
         Map<Token.Mark, Long> lowered = new HashMap<>();
-        Stream<Token.Mark> foreign =
-                token.allMarks().filter(mark -> mark.tableId() == tableId && !history.shares(historyId, mark.position()));
+        Stream<Token.Mark> foreign = token.allMarks()
+                .filter(mark -> mark.tableId() == tableId && !history.shares(historyId, mark.position()));
         foreign.forEach(mark -> {
             Long lastRow = lastRows.get(mark);
             if (lastRow == null || !history.shares(historyId, lastRow)) {

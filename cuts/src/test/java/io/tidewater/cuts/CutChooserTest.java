@@ -45,6 +45,7 @@ class CutChooserTest {
 
     private final TableMemory memory = new TableMemory(2);
     private int catalogSchema = 1;
+    private StartRecords starts;
 
     /** Closing it would wait out an alarm that is cancelled only just after the answer. */
     @AutoClose("shutdownNow")
@@ -128,6 +129,25 @@ class CutChooserTest {
 
             assertThat(at(stale, Token.of(1, 0, 5), Token.of(1, 1, 7)))
                     .isEqualTo(new Cut(1, new long[] {5, 7}, 1, Floors.NONE));
+        }
+    }
+
+    /** Nobody answers a question about last rows here, as if every replica had failed just after the cut. */
+    @Test
+    void theLastRowComesWithThePosition(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
+            LoopbackNode.introduce(List.of(stale, current));
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            answerCuts(
+                    current,
+                    new StageProtocol.Replicated(
+                            1, new int[] {1}, new long[] {Position.of(2, 0)}, new long[] {Position.of(1, 7)}));
+
+            Cut cut = latestOn(stale, CompletableFuture.completedFuture(state));
+
+            assertThat(starts.complete(Token.of(List.of(cut))))
+                    .isCompletedWithValue(Token.of(List.of(cut)).withLastRows(List.of(Position.of(1, 7))));
         }
     }
 
@@ -227,13 +247,14 @@ class CutChooserTest {
                 Map.of("boundary", new long[2], "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5
                 })));
         Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
+        starts = new StartRecords(node.context().peers().fanout(), cluster, null, catalog);
         return new CutChooser(
                 node.context().peers().fanout(),
                 new LeaderRouter(cluster, timer),
                 catalog,
                 new Tables(cluster),
                 new FloorsInForce(cluster, catalog),
-                new StartRecords(node.context().peers().fanout(), cluster),
+                starts,
                 new Isolation(node.context().nodeId(), cluster, timer),
                 timer);
     }

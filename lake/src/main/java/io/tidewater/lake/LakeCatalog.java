@@ -5,6 +5,7 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.seal.TableSealer;
@@ -13,6 +14,8 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -97,6 +100,13 @@ final class LakeCatalog implements Catalog {
         }
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             return versions.store().hasRecordsAt(current.root(), positions, deadline.remainingMillis());
+        }
+    }
+
+    @Override
+    public Map<Token.Mark, Long> lastRowsBefore(long tableId, List<Token.Mark> starts, Deadline deadline) {
+        try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
+            return versions.store().lastRowsBefore(current.root(), starts, deadline);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.TokenSet;
@@ -9,6 +8,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +105,9 @@ class RestoredCutTest {
                 .error(400, "INVALID_REQUEST");
     }
 
-    /** A known issue: this cut should be read too. Tokens of earlier releases are like it, and those that no replica completed. */
+    /** Releases before 0.4.0 gave such tokens. Nothing in one, or in the store, shows that no row lay before its start record. */
     @Test
-    void expectedFailureOfTheSameCutWithoutItsLastRows() {
+    void theSameCutWithoutItsLastRowsIsRefused() {
         Token bare = Token.of(Token.parse(cuts.getFirst()).cuts());
         assertThat(bare.lastRows()).isEmpty();
 
@@ -153,13 +153,15 @@ class RestoredCutTest {
             for (String use : List.of("at", "after", "since")) {
                 post("/v1/sql", Map.of("sql", COUNT, use, foreign)).error(410, "POSITION_LOST");
             }
-            post("/v1/sql", Map.of("sql", COUNT, "since", foreign, "follow", "durable")).error(410, "POSITION_LOST");
+            post("/v1/sql", Map.of("sql", COUNT, "since", foreign, "follow", "durable"))
+                    .error(410, "POSITION_LOST");
             post("/v1/progress", Map.of("tokens", foreign)).error(410, "POSITION_LOST");
             post("/v1/wait", Map.of("tokens", List.of(merged.token().toString()), "stage", "durable"))
                     .error(410, "POSITION_LOST");
             post("/v1/sql", Map.of("sql", "FROM lost", "after", foreign)).ok();
         }
-        assertThat(count(Map.of("at", List.of(own.inHistory(Token.NO_HISTORY).toString())))).isEqualTo(3);
+        assertThat(count(Map.of("at", List.of(own.inHistory(Token.NO_HISTORY).toString()))))
+                .isEqualTo(3);
     }
 
     @Test
@@ -184,7 +186,8 @@ class RestoredCutTest {
     void aCutUnderASchemaFromBeyondTheForkIsNotReadAt() {
         cluster.sql(0, "ALTER TABLE lost ADD COLUMN added BIGINT");
         Cut altered = Token.parse(cutOf("FROM lost")).cuts().getFirst().withPositions(new long[1]);
-        List<String> tokens = List.of(Token.of(List.of(altered)).inHistory(firstHistory()).toString());
+        List<String> tokens =
+                List.of(Token.of(List.of(altered)).inHistory(firstHistory()).toString());
 
         post("/v1/sql", Map.of("sql", "FROM lost", "at", tokens)).error(400, "INVALID_TOKEN");
         post("/v1/sql", Map.of("sql", "FROM lost", "after", tokens)).ok();
@@ -198,7 +201,8 @@ class RestoredCutTest {
                 .map(position -> Position.of(Position.epoch(position), 0))
                 .toArray();
         List<String> tokens = List.of(Token.of(List.of(cut.withPositions(ahead)))
-                .withLastRows(before.starts().stream().map(before.lastRows()::get).toList())
+                .withLastRows(
+                        before.starts().stream().map(before.lastRows()::get).toList())
                 .inHistory(firstHistory())
                 .toString());
 
@@ -211,7 +215,8 @@ class RestoredCutTest {
         Token cut = Token.parse(cutOf(COUNT));
         Token counting = cut.withDeleteCounts(Map.of(cut.cuts().getFirst().tableId(), 1));
 
-        post("/v1/sql", Map.of("sql", COUNT, "at", List.of(counting.toString()))).error(400, "INVALID_TOKEN");
+        post("/v1/sql", Map.of("sql", COUNT, "at", List.of(counting.toString())))
+                .error(400, "INVALID_TOKEN");
     }
 
     private static long firstHistory() {
@@ -226,16 +231,20 @@ class RestoredCutTest {
     void theCutOfAShortReadNamesItsLastRowsToo() {
         cluster.createTable(0, "idle (id BIGINT, ts TIMESTAMP) WITH (partitions = 1, key = 'id', time = 'ts')");
 
-        assertThat(Token.parse(cutOfAShortRead(Map.of("sql", "SELECT id FROM idle WHERE id = 7"))).lastRows().values()).containsExactly(Position.NONE);
+        assertThat(Token.parse(cutOfAShortRead(Map.of("sql", "SELECT id FROM idle WHERE id = 7")))
+                        .lastRows()
+                        .values())
+                .containsExactly(Position.NONE);
     }
 
-    /** A watermark can still be from before the last failover, and replicas that are starved do not name last rows in time. */
+    /** A watermark can still be from before the last failover. */
     private static String atStartRecords(int count, Supplier<String> tokens) {
         String[] token = new String[1];
         InProcessCluster.eventually(() -> {
             token[0] = tokens.get();
-            return Token.parse(token[0]).lastRows().size() == count;
+            return Token.parse(token[0]).starts().size() == count;
         });
+        assertThat(Token.parse(token[0]).lastRows()).hasSize(count);
         return token[0];
     }
 

@@ -1,9 +1,9 @@
 package io.tidewater.control.state;
 
-import io.tidewater.spi.cluster.History;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
@@ -78,7 +78,7 @@ public record Change(
                 ifChanged(from.ring(), to.ring()),
                 ifChanged(from.credentials(), to.credentials()),
                 ifChanged(from.ledger(), to.ledger()),
-ifChanged(from.cluster().history(), to.cluster().history()));
+                ifChanged(from.cluster().history(), to.cluster().history()));
     }
 
     public static Change decode(byte[] bytes) {
@@ -128,11 +128,13 @@ ifChanged(from.cluster().history(), to.cluster().history()));
         tables.forEach(table ->
                 newTables.put(table.id(), apply(table, base.tables().get(table.id()))));
         Ledger newLedger = Objects.requireNonNullElse(ledger, base.ledger());
-        return new ControlState(new ClusterState(
+        return new ControlState(
+                new ClusterState(
                         version,
                         incarnation,
                         merge(base.members(), newMembers, removedMembers),
-                        merge(base.tables(), newTables, droppedTables), historyAfter(base.cluster(), newLedger)),
+                        merge(base.tables(), newTables, droppedTables),
+                        historyAfter(base.cluster(), newLedger)),
                 Objects.requireNonNullElse(ring, base.ring()),
                 Objects.requireNonNullElse(credentials, base.credentials()),
                 newLedger);

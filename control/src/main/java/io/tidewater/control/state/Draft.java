@@ -1,8 +1,8 @@
 package io.tidewater.control.state;
 
-import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
@@ -189,6 +189,9 @@ public final class Draft {
         return Change.between(
                 base,
                 new ControlState(
-                        new ClusterState(version, incarnation, members, placements, history), ring, credentials, ledger));
+                        new ClusterState(version, incarnation, members, placements, history),
+                        ring,
+                        credentials,
+                        ledger));
     }
 }

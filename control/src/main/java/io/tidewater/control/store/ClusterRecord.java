@@ -1,9 +1,9 @@
 package io.tidewater.control.store;
 
-import io.tidewater.spi.cluster.History;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
@@ -66,7 +66,10 @@ public record ClusterRecord(
             0,
             Map.of(),
             List.of(),
-            0, List.of(), List.of(), History.NONE);
+            0,
+            List.of(),
+            List.of(),
+            History.NONE);
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -139,7 +142,9 @@ public record ClusterRecord(
                 state.members().values().stream()
                         .filter(member -> !member.state().isRunning())
                         .map(Member::id)
-                        .sorted().toList(), state.cluster().history());
+                        .sorted()
+                        .toList(),
+                state.cluster().history());
     }
 
     /**
@@ -171,7 +176,10 @@ public record ClusterRecord(
                 0,
                 Map.of(),
                 List.of(),
-                Math.max(1, backedUpAt.getEpochSecond()), List.of(), List.of(), history);
+                Math.max(1, backedUpAt.getEpochSecond()),
+                List.of(),
+                List.of(),
+                history);
     }
 
     boolean isPlanted() {
@@ -248,8 +256,23 @@ public record ClusterRecord(
 
     ClusterRecord withHistory(History newHistory) {
         return new ClusterRecord(
-                formatVersion, incarnation, version, epochCeiling, tables, droppedTables, credentials, ingestNodes, clusterId,
-                voters, claim, places, createdTables, backedUpAtSecond, displacedRuns, downNodes, newHistory);
+                formatVersion,
+                incarnation,
+                version,
+                epochCeiling,
+                tables,
+                droppedTables,
+                credentials,
+                ingestNodes,
+                clusterId,
+                voters,
+                claim,
+                places,
+                createdTables,
+                backedUpAtSecond,
+                displacedRuns,
+                downNodes,
+                newHistory);
     }
 
     /** For a backup, whose tables were each chosen at a moment of their own. */

@@ -1,8 +1,8 @@
 package io.tidewater.control.store;
 
-import java.util.List;
 import io.tidewater.spi.cluster.History;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -128,7 +128,8 @@ final class Founding {
                 : new History(historyId, List.of());
         // The claim stays in, or two who raised the same record at once would each take the result for their own.
         raised = write(
-                from.leap(incarnation).withHistory(history)
+                from.leap(incarnation)
+                        .withHistory(history)
                         .ownedBy(clusterId, voters)
                         .keptAt(Place.vouchable(leader.places(), voters.keySet()))
                         .withClaim(nonce),

@@ -288,7 +288,10 @@ public final class RecordKeeper {
         // The catalog can pass the ceiling only if the record itself was put back from an older copy.
         if (seenByCatalog > foundCeiling) {
             int ceiling = Math.max(Math.addExact(seenByCatalog, ClusterRecord.EPOCH_HEADROOM), next.epochCeiling());
-            records.replace(written, next.renumber(next.version(), ceiling).withHistory(next.history().withUnknownAncestor(seenByCatalog)));
+            records.replace(
+                    written,
+                    next.renumber(next.version(), ceiling)
+                            .withHistory(next.history().withUnknownAncestor(seenByCatalog)));
             return;
         }
         leader.adopt(next, epochFloor, newerThanState);

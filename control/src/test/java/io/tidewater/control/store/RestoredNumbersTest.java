@@ -1,23 +1,20 @@
 package io.tidewater.control.store;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidewater.core.wire.Records;
-import io.tidewater.control.state.Change;
-import io.tidewater.spi.cluster.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.control.Tables;
+import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.core.Position;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.table.IndexDefinition;
-import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.table.ViewDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +59,10 @@ class RestoredNumbersTest {
         int epoch = restoredAfter(ClusterRecord.EPOCH_HEADROOM + 7).epochCeiling() + 1;
 
         assertThat(leapt.skippingEpochs(7).epochCeiling() + 1).isEqualTo(epoch);
-        assertThat(second.shares(afterLosingItsDisks.id(), Position.of(epoch, 1))).isFalse();
-        assertThat(afterLosingItsDisks.shares(second.id(), Position.of(epoch, 1))).isFalse();
+        assertThat(second.shares(afterLosingItsDisks.id(), Position.of(epoch, 1)))
+                .isFalse();
+        assertThat(afterLosingItsDisks.shares(second.id(), Position.of(epoch, 1)))
+                .isFalse();
     }
 
     /** Positions below 2^53 leave room for only so many draws. */
@@ -76,7 +75,8 @@ class RestoredNumbersTest {
         assertThat(one.shares(one.id(), position)).isTrue();
         assertThat(one.shares(other.id(), position)).isFalse();
         assertThat(one.shares(FIRST.id(), position)).isFalse();
-        assertThat(one.shares(FIRST.id(), Position.of(BACKUP.epochCeiling(), 1))).isTrue();
+        assertThat(one.shares(FIRST.id(), Position.of(BACKUP.epochCeiling(), 1)))
+                .isTrue();
         assertThat(one.idAt(position)).isEqualTo(one.id());
         assertThat(one.idAt(Position.of(1, 1))).isEqualTo(FIRST.id());
     }
@@ -88,7 +88,17 @@ class RestoredNumbersTest {
         ObjectNode earlier = json.valueToTree(BACKUP.ownedBy(77, Map.of()));
         earlier.remove("history");
         ControlState upgraded = new Change(
-                        0, 1, 1, List.of(), List.of(), List.of(), List.of(), null, null, Ledger.EMPTY.withClusterId(77), null)
+                        0,
+                        1,
+                        1,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        null,
+                        Ledger.EMPTY.withClusterId(77),
+                        null)
                 .applyTo(ControlState.EMPTY);
 
         History planted = json.convertValue(earlier, ClusterRecord.class)

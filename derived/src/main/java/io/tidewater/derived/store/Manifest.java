@@ -1,14 +1,14 @@
 package io.tidewater.derived.store;
 
-import io.tidewater.spi.cluster.History;
-import io.tidewater.core.Token;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.piece.Bounds;
+import io.tidewater.spi.cluster.History;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +34,13 @@ import org.jspecify.annotations.Nullable;
  * @param historyId of the cluster that wrote it to the store. Only the store's copy is sure to have the right one
  */
 public record Manifest(
-        int format, long version, long[] boundary, long floorMicros, long oldestAdmitted, List<Entry> pieces, long historyId) {
+        int format,
+        long version,
+        long[] boundary,
+        long floorMicros,
+        long oldestAdmitted,
+        List<Entry> pieces,
+        long historyId) {
     private static final int FORMAT = 1;
 
     /** The last byte, after a checksum. Releases before 0.4.0 wrote none, and Smile ends an object with another byte. */
@@ -124,7 +130,8 @@ public record Manifest(
 
     /** Starts from nothing at a later version, which every node takes in place of the one that it knows. */
     Manifest anew(long laterVersion) {
-        return new Manifest(FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of(), historyId);
+        return new Manifest(
+                FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of(), historyId);
     }
 
     Manifest inHistory(long other) {
@@ -142,6 +149,12 @@ public record Manifest(
 
     private Manifest next(long[] newBoundary, long floor, long admitted, List<Entry> newPieces) {
         return new Manifest(
-                FORMAT, version + 1, newBoundary, Math.max(floorMicros, floor), admitted, List.copyOf(newPieces), historyId);
+                FORMAT,
+                version + 1,
+                newBoundary,
+                Math.max(floorMicros, floor),
+                admitted,
+                List.copyOf(newPieces),
+                historyId);
     }
 }

@@ -239,7 +239,9 @@ public final class Manifests implements AutoCloseable {
         while (true) {
             Stored found = fetch(deadline);
             long version = found.manifest.version();
-            if (version == 0 || (found.manifest.isSharedBy(cluster.state().history()) && catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline))) {
+            if (version == 0
+                    || (found.manifest.isSharedBy(cluster.state().history())
+                            && catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline))) {
                 return found;
             }
             Manifest empty = emptyAfter(Manifest.empty(partitionCount), version);

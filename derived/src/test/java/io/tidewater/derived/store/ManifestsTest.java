@@ -1,18 +1,18 @@
 package io.tidewater.derived.store;
 
-import io.tidewater.core.Position;
-import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.Bounds;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
@@ -108,10 +108,14 @@ class ManifestsTest {
         History first = new History(1, List.of());
         long end = Position.of(5, 10);
         Map<History, Boolean> kept = Map.of(
-                first, true,
-                first.fork(2, 5, List.of()), true,
-                first.fork(3, 4, List.of()), false,
-                new History(4, List.of()), false);
+                first,
+                true,
+                first.fork(2, 5, List.of()),
+                true,
+                first.fork(3, 4, List.of()),
+                false,
+                new History(4, List.of()),
+                false);
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 Workers workers = new Workers(node.context())) {
             kept.forEach((history, isKept) -> {

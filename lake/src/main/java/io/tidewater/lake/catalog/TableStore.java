@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.format.FileEntry;
@@ -24,11 +25,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -211,6 +217,38 @@ public final class TableStore {
             }
         }
         return unproved.isEmpty();
+    }
+
+    /** See {@link io.tidewater.spi.lake.Catalog#lastRowsBefore}. */
+    public Map<Token.Mark, Long> lastRowsBefore(Root root, List<Token.Mark> starts, Deadline deadline) {
+        Map<Integer, NavigableSet<Long>> ends = new HashMap<>();
+        starts.forEach(
+                start -> ends.put(start.partition(), new TreeSet<>(List.of(root.boundary()[start.partition()]))));
+        for (Iterator<List<PartitionState>> files = states(root.stateFiles(), deadline.remainingMillis());
+                files.hasNext(); ) {
+            if (deadline.hasPassed()) {
+                return Map.of();
+            }
+            for (PartitionState state : files.next()) {
+                NavigableSet<Long> ofPartition = ends.get(state.partition());
+                if (ofPartition != null) {
+                    Arrays.stream(state.epochEnds()).forEach(ofPartition::add);
+                }
+            }
+        }
+        Map<Token.Mark, Long> lastRows = new HashMap<>();
+        for (Token.Mark start : starts) {
+            NavigableSet<Long> all = Objects.requireNonNull(ends.get(start.partition()));
+            if (all.stream().anyMatch(end -> Position.proves(end, start.position()))) {
+                lastRows.put(
+                        start,
+                        all.headSet(start.position(), false).descendingSet().stream()
+                                .filter(end -> !Position.isStart(end))
+                                .findFirst()
+                                .orElse(Position.NONE));
+            }
+        }
+        return lastRows;
     }
 
     private List<byte[]> readSome(Deque<Root.StateFile> unread, Deadline deadline) {

@@ -3,7 +3,10 @@ package io.tidewater.spi.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Token;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -39,6 +42,11 @@ public interface Catalog {
      * boundary is not enough, since a later epoch passes lost rows. It blocks.
      */
     boolean isDurable(long tableId, long[] positions, Deadline deadline);
+
+    /** The {@linkplain Token#lastRows last row} before each of a table's start records that is durable. It blocks. */
+    default Map<Token.Mark, Long> lastRowsBefore(long tableId, List<Token.Mark> starts, Deadline deadline) {
+        return Map.of();
+    }
 
     /**
      * The retention floors for a new cut, or null if they cannot be told without waiting.

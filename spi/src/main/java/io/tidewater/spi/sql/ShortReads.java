@@ -15,15 +15,15 @@ public interface ShortReads {
      */
     CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access);
 
-    /** The same answers with a change to their cuts. */
-    default ShortReads mapCuts(Function<Token, CompletableFuture<Token>> change) {
+    /** The same answers with a change to their cuts. One that is left without a cut is declined. */
+    default ShortReads mapCuts(Function<Token, CompletableFuture<Optional<Token>>> change) {
         return (request, access) -> answer(request, access).thenCompose(answer -> {
             QueryPage page = answer.orElse(null);
             QueryPage.Head head = page == null ? null : page.head();
             return page == null || head == null
                     ? CompletableFuture.completedFuture(answer)
                     : change.apply(head.cut())
-                            .thenApply(cut -> Optional.of(new QueryPage(
+                            .thenApply(changed -> changed.map(cut -> new QueryPage(
                                     new QueryPage.Head(head.columns(), cut, head.behind(), head.write()),
                                     page.batches(),
                                     page.cursor())));

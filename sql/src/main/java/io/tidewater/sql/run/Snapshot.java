@@ -122,9 +122,18 @@ final class Snapshot {
 
     Token token() {
         Token bare = Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
-        return bare.cuts().isEmpty()
+        Token token = bare.cuts().isEmpty()
                 ? bare
                 : Deadline.awaitWithoutLimit(readers.cuts().get().forClient(bare));
+        if (token.hasAllLastRows()) {
+            return token;
+        }
+        // No replica has to answer for positions that the caller gave, but the caller's tokens can.
+        Map<Token.Mark, Long> lastRows = new HashMap<>();
+        Stream.of(query.request().since(), query.request().at(), List.of(token))
+                .flatMap(List::stream)
+                .forEach(given -> lastRows.putAll(given.lastRows()));
+        return token.withLastRows(lastRows);
     }
 
     List<Laggard> behind() {
