@@ -1,5 +1,6 @@
 package io.tidewater.derived.store;
 
+import io.tidewater.spi.objects.Undeleted;
 import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.Set;
@@ -36,15 +37,20 @@ public final class Collector implements Task.Step {
 
     @Override
     public long run() {
+        Undeleted undeleted = Undeleted.NONE;
         if (!suspects.isEmpty()) {
             long newest =
                     suspects.stream().mapToLong(StageId::birthVersion).max().orElseThrow();
             Manifest fenced = commit.apply(new Edit.Admit(newest + 1));
-            listing.delete(unnamed(suspects, fenced).stream()
+            undeleted = listing.delete(unnamed(suspects, fenced).stream()
                     .filter(key -> StageId.birthVersion(key) < fenced.oldestAdmitted())
                     .toList());
         }
         suspects = unnamed(listing.keys(id), manifest.get());
+        if (undeleted.reasons().keySet().containsAll(suspects)) {
+            // With new suspects, a quick retry would cut their wait short.
+            undeleted.requireNone();
+        }
         return suspects.isEmpty() ? Task.SLEEP : waitMillis;
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.derived.store;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.objects.Undeleted;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,9 +30,7 @@ public record Listing(ObjectStore store) {
         return keys;
     }
 
-    void delete(List<String> keys) {
-        if (!keys.isEmpty()) {
-            store.delete(keys, Deadline.afterMillis(REQUEST_MILLIS));
-        }
+    Undeleted delete(List<String> keys) {
+        return keys.isEmpty() ? Undeleted.NONE : store.delete(keys, Deadline.afterMillis(REQUEST_MILLIS));
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.derived.store;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.objects.Undeleted;
 import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,14 +45,16 @@ public final class Sweeper implements Task.Step {
         }
         Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
         ClusterState current = deadline.await(cluster.refresh(deadline));
+        Undeleted undeleted = Undeleted.NONE;
         for (StageId stage : dropped) {
             if (!isDefined.test(current, stage)) {
                 List<String> keys = listing.keys(stage);
                 Deadline confirming = Deadline.afterMillis(REFRESH_MILLIS);
                 confirming.await(cluster.confirmStore(confirming));
-                listing.delete(keys);
+                undeleted = undeleted.plus(listing.delete(keys));
             }
         }
+        undeleted.requireNone();
         return waitMillis;
     }
 
