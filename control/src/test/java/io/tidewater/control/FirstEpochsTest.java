@@ -72,9 +72,6 @@ class FirstEpochsTest extends ClusterFixture {
         assertThat(nodes.current().table(11).definition().fieldCount())
                 .isEqualTo(READINGS.schema().lastFieldId());
         assertThat(twice.version()).isGreaterThan(once.version());
-        assertThat(twice.lastFieldId())
-                .isNotEqualTo(once.lastFieldId())
-                .isGreaterThanOrEqualTo(READINGS.schema().lastFieldId() + 1_000);
 
         // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
         backup = nodes.record();

@@ -89,9 +89,6 @@ public record ClusterRecord(
     /** A clock that is far ahead must leave epochs to go on with. */
     private static final int MAX_EPOCH_BY_CLOCK = 2_000_000_000;
 
-    /** As many columns as a table can have. Clients may know that many which were added after a backup. */
-    private static final int FIELD_GAP = 1_000;
-
     public ClusterRecord {
         history = Objects.requireNonNullElse(history, History.ofEarlierRelease(clusterId, incarnation));
         downNodes = Objects.requireNonNullElse(downNodes, List.of());
@@ -195,9 +192,6 @@ public record ClusterRecord(
         long clock = clockAt(now);
         int floor =
                 Math.max(epochCeiling, Math.clamp(Math.max(clock, epochCeiling + sinceBackup), 0, MAX_EPOCH_BY_CLOCK));
-        // Field IDs index arrays, so they cannot follow the clock. The gap protects clients that do not name their
-        // columns.
-        int fieldIds = FIELD_GAP + floor % FIELD_GAP;
         // Only epochs leap far ahead of the clock. The rest stay in order even if an older backup is restored later.
         long age = Math.min(sinceBackup, MAX_EPOCH_BY_CLOCK);
         return new ClusterRecord(
@@ -207,8 +201,7 @@ public record ClusterRecord(
                 floor,
                 tables.stream()
                         .map(table -> table.skipping(
-                                Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK),
-                                fieldIds))
+                                Math.clamp(Math.max(clock, table.schema().version() + age), 0, MAX_EPOCH_BY_CLOCK)))
                         .toList(),
                 droppedTables,
                 credentials,

@@ -31,21 +31,14 @@ class RestoredNumbersTest {
             Map.of(),
             Ledger.EMPTY.withEpochCeiling(ClusterRecord.EPOCH_HEADROOM)));
 
-    /** A known issue, like the next, for Java clients before 0.4.0. Later ones name their columns in each write. */
+    /** A native write names its columns, so one for a column that the backup lacks is refused whatever its field ID. */
     @Test
-    void expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart() {
+    void aRestoreGoesOnFromTheBackupsFieldIdsUnderASchemaVersionOfItsOwn() {
         Schema once = schemaOf(restoredAfter(0));
         Schema twice = schemaOf(restoredAfter(1_000));
 
         assertThat(twice.version()).isGreaterThan(once.version());
-        assertThat(twice.lastFieldId()).isEqualTo(once.lastFieldId());
-    }
-
-    @Test
-    void expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup() {
-        int lastSinceBackup = TABLE.schema().lastFieldId() + 1_001;
-
-        assertThat(schemaOf(restoredAfter(0)).lastFieldId() + 1).isEqualTo(lastSinceBackup);
+        assertThat(twice.lastFieldId()).isEqualTo(TABLE.schema().lastFieldId());
     }
 
     /** A cluster's epochs start just above the ceiling of the record that it starts from. */
@@ -77,8 +70,9 @@ class RestoredNumbersTest {
         assertThat(one.shares(FIRST.id(), position)).isFalse();
         assertThat(one.shares(FIRST.id(), Position.of(BACKUP.epochCeiling(), 1)))
                 .isTrue();
-        assertThat(one.idAt(position)).isEqualTo(one.id());
-        assertThat(one.idAt(Position.of(1, 1))).isEqualTo(FIRST.id());
+        assertThat(one.idAt(TABLE.id(), position)).isEqualTo(one.id());
+        assertThat(one.idAt(TABLE.id(), Position.of(1, 1))).isEqualTo(FIRST.id());
+        assertThat(one.idAt(TABLE.id() + 1, Position.of(1, 1))).isEqualTo(one.id());
     }
 
     /** The record of such a backup is renamed and renumbered before any node reads it. */

@@ -49,12 +49,18 @@ public record History(long id, List<Ancestor> ancestors) {
     }
 
     /** The ID of the history that wrote a position of this one. A retry after a restore so gets the original's token. */
-    public long idAt(long position) {
+    public long idAt(long tableId, long position) {
         for (Ancestor ancestor : ancestors) {
-            if (Position.epoch(position) <= ancestor.lastEpoch()) {
+            // A table starts at epoch 1 whenever it is created.
+            if (Position.epoch(position) <= ancestor.lastEpoch()
+                    && ancestor.schemaVersions().containsKey(tableId)) {
                 return ancestor.id();
             }
         }
+        return id;
+    }
+
+    public long idAt(long position) {
         return id;
     }
 

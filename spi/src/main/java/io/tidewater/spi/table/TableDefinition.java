@@ -104,11 +104,10 @@ public record TableDefinition(
                 value);
     }
 
-    /** The next revision, with the same columns. It leaves out the versions below this one, and so many field IDs. */
-    public TableDefinition skipping(int leastVersion, int fieldIds) {
+    /** The next revision, with the same columns. It leaves out the versions below this one. */
+    public TableDefinition skipping(int leastVersion) {
         Schema last = schema();
-        Schema next =
-                new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId() + fieldIds);
+        Schema next = new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId());
         return new TableDefinition(
                 id,
                 name,
@@ -126,7 +125,7 @@ public record TableDefinition(
                 dropped);
     }
 
-    /** How many columns its rows can have, hidden and dropped ones included. Field IDs have gaps, so the last says nothing of that. */
+    /** How many columns its rows can have, hidden and dropped ones included. Release 0.4.0 left gaps in field IDs at each restore. */
     public int fieldCount() {
         BitSet fields = new BitSet();
         fields.set(1, Column.FIRST_USER_FIELD_ID);
