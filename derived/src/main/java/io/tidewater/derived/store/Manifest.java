@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     that is not named here
  * @param pieces oldest first. Ranges whose rows have all expired have none
  * @param historyId of the cluster that wrote it to the store. Only the store's copy is sure to have the right one
+ * @param schemaVersion likewise, the table's at that time
  */
 public record Manifest(
         int format,
@@ -40,7 +41,8 @@ public record Manifest(
         long floorMicros,
         long oldestAdmitted,
         List<Entry> pieces,
-        long historyId) {
+        long historyId,
+        int schemaVersion) {
     private static final int FORMAT = 1;
 
     /** The last byte, after a checksum. Releases before 0.4.0 wrote none, and Smile ends an object with another byte. */
@@ -52,7 +54,7 @@ public record Manifest(
     public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
 
     public static Manifest empty(int partitionCount) {
-        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY);
+        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of(), Token.NO_HISTORY, 0);
     }
 
     /** Empty if it is damaged. */
@@ -131,16 +133,25 @@ public record Manifest(
     /** Starts from nothing at a later version, which every node takes in place of the one that it knows. */
     Manifest anew(long laterVersion) {
         return new Manifest(
-                FORMAT, laterVersion, new long[boundary.length], floorMicros, oldestAdmitted, List.of(), historyId);
+                FORMAT,
+                laterVersion,
+                new long[boundary.length],
+                floorMicros,
+                oldestAdmitted,
+                List.of(),
+                historyId,
+                schemaVersion);
     }
 
-    Manifest inHistory(long other) {
-        return new Manifest(format, version, boundary, floorMicros, oldestAdmitted, pieces, other);
+    Manifest writtenIn(long newHistoryId, int newSchemaVersion) {
+        return new Manifest(
+                format, version, boundary, floorMicros, oldestAdmitted, pieces, newHistoryId, newSchemaVersion);
     }
 
-    /** Whether its positions, if they are durable in this history, are those of the rows that it was made from. */
-    boolean isSharedBy(History history) {
-        return Arrays.stream(boundary).allMatch(position -> history.shares(historyId, position));
+    /** Whether its positions, if they are durable in this history, are those of the rows and columns that it was made from. */
+    boolean isSharedBy(History history, long tableId) {
+        return history.sharesSchema(historyId, tableId, schemaVersion)
+                && Arrays.stream(boundary).allMatch(position -> history.shares(historyId, position));
     }
 
     private boolean admits(@Nullable Entry piece) {
@@ -155,6 +166,7 @@ public record Manifest(
                 Math.max(floorMicros, floor),
                 admitted,
                 List.copyOf(newPieces),
-                historyId);
+                historyId,
+                schemaVersion);
     }
 }

@@ -9,6 +9,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
@@ -240,7 +241,7 @@ public final class Manifests implements AutoCloseable {
             Stored found = fetch(deadline);
             long version = found.manifest.version();
             if (version == 0
-                    || (found.manifest.isSharedBy(cluster.state().history())
+                    || (found.manifest.isSharedBy(cluster.state().history(), id.tableId())
                             && catalog.isDurable(id.tableId(), found.manifest.boundary(), deadline))) {
                 return found;
             }
@@ -254,7 +255,9 @@ public final class Manifests implements AutoCloseable {
     }
 
     private Optional<String> put(Manifest manifest, @Nullable String etag, Deadline deadline) {
-        byte[] bytes = manifest.inHistory(cluster.state().history().id()).toBytes();
+        ClusterState state = cluster.state();
+        int schemaVersion = state.table(id.tableId()).definition().schema().version();
+        byte[] bytes = manifest.writtenIn(state.history().id(), schemaVersion).toBytes();
         return store.putIf(id.manifestKey(), bytes, etag, deadline);
     }
 

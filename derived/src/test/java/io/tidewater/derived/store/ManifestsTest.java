@@ -6,6 +6,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.schema.Schema;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.Bounds;
@@ -13,7 +14,9 @@ import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -27,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ManifestsTest {
     private static final StageId STAGE = new StageId(1, 2);
+    private static final TableDefinition TABLE =
+            new TableDefinition(1, "t", 1, 1, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of());
 
     @TempDir
     Path directory;
@@ -102,7 +107,7 @@ class ManifestsTest {
         }
     }
 
-    /** Both clusters have ten durable rows at the same positions. */
+    /** All have ten durable rows at the same positions. One forked at an earlier epoch, and one at an earlier schema. */
     @Test
     void aManifestOfAnotherHistoryIsReplacedAndAnAncestorsIsKeptUpToTheFork() {
         History first = new History(1, List.of());
@@ -114,13 +119,15 @@ class ManifestsTest {
                 true,
                 first.fork(3, 4, List.of()),
                 false,
+                first.fork(5, 5, List.of(TABLE)),
+                false,
                 new History(4, List.of()),
                 false);
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 Workers workers = new Workers(node.context())) {
             kept.forEach((history, isKept) -> {
                 Manifest saved = Manifest.empty(1).append(PositionRanges.of(0, 0, end), entry(), Floors.NO_TIME);
-                store.put(STAGE.manifestKey(), saved.inHistory(first.id()).toBytes(), deadline());
+                store.put(STAGE.manifestKey(), saved.writtenIn(first.id(), 2).toBytes(), deadline());
                 try (Manifests manifests = open(node, workers, end, history)) {
                     Manifest found = commit(manifests, new Edit.Lose("another"));
 
@@ -136,7 +143,8 @@ class ManifestsTest {
     }
 
     private Manifests open(LoopbackNode node, Workers workers, long durableEnd, History history) {
-        ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(), history);
+        ClusterState state = new ClusterState(
+                1, 1, Map.of(), Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n1", 1)), history);
         Cluster cluster = (Cluster)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> state);
         InvocationHandler isDurable = (_, _, arguments) -> ((long[]) arguments[1])[0] <= durableEnd;
