@@ -156,6 +156,32 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
     assert found("isnan(kwh)") == [2]
 
 
+@pytest.mark.parametrize(
+    ("value", "sql_type", "text"),
+    [
+        (2.5, "DOUBLE", "2.5"),
+        (-0.0, "DOUBLE", "-0.0"),
+        (numpy.float64(0.1) + 0.2, "DOUBLE", "0.30000000000000004"),
+        (decimal.Decimal("1.50"), "DECIMAL(3,2)", "1.50"),
+        (decimal.Decimal("1E+2"), "DECIMAL(3,0)", "100"),
+        (datetime.date(2027, 1, 5), "DATE", "2027-01-05"),
+        (numpy.datetime64("2027-01-05"), "DATE", "2027-01-05"),
+        (datetime.time(9, 30), "TIME", "09:30:00"),
+        (numpy.datetime64("2027-01-05T10", "ns"), "TIMESTAMP", "2027-01-05 10:00:00"),
+        (pandas.Timestamp("2027-01-05 10:00:00.000001001"), "TIMESTAMP", "2027-01-05 10:00:00.000001"),
+        (pandas.Timestamp("2027-01-05 10:00+02:00"), "TIMESTAMP WITH TIME ZONE", "2027-01-05 08:00:00+00"),
+        (uuid.UUID(int=2), "UUID", str(uuid.UUID(int=2))),
+        (b"ab", "BLOB", "ab"),
+    ],
+)
+def test_a_parameter_has_the_type_of_its_class(client, value, sql_type, text):
+    sql = "SELECT typeof($1) AS one, $1::TEXT AS text, typeof($2) AS many, $2[2]::TEXT AS element"
+
+    assert client.query(sql, [value, [None, value]]).to_dicts() == [
+        {"one": sql_type, "text": text, "many": f"{sql_type}[]", "element": text}
+    ]
+
+
 def test_a_bytes_parameter_is_a_blob(client, table):
     client.query(f"CREATE TABLE {table} (note TEXT, raw BLOB)")
 

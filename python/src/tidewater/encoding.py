@@ -4,10 +4,11 @@ import base64
 import datetime
 import decimal
 import json
+import math
 import numbers
 import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import TYPE_CHECKING, Any, TypeAlias, cast
+from typing import TYPE_CHECKING, Any, TypeAlias, TypeGuard, cast
 
 import pyarrow
 import pyarrow.compute
@@ -22,6 +23,7 @@ Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.Record
 
 _BYTES = (bytes, bytearray, memoryview)
 _FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
+_SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (uuid.UUID, "UUID"), (_BYTES, "BLOB"))
 _MAX_MESSAGE = 300
 _WITHOUT_VIEWS = {"string_view": "large_string", "binary_view": "large_binary"}
 
@@ -60,15 +62,52 @@ def to_json(value: object) -> bytes:
     return json.dumps(value, default=_plain, separators=(",", ":")).encode()
 
 
-def to_parameter(value: object) -> str:
-    """The JSON of a value as SQL reads it, which may differ from how a write does."""
-    if isinstance(value, _BYTES):
-        value = {"base64": value}
-    elif isinstance(value, decimal.Decimal) and value.is_finite():
-        return format(value, "f")  # A number with every digit, which json.dumps cannot write.
-    elif isinstance(value, Collection) and not isinstance(value, str | Mapping) and getattr(value, "ndim", None) != 0:
-        return f"[{','.join(to_parameter(element) for element in value)}]"
-    return to_json(value).decode()
+def to_parameter(values: Iterable[object]) -> str:
+    """The JSON of a statement's parameters. Only a string leaves its type to the node."""
+    return (
+        f"[{','.join(_list_parameter(value) if _is_list(value) else _with_type(*_typed(value)) for value in values)}]"
+    )
+
+
+def _is_list(value: object) -> TypeGuard[Collection[object]]:
+    is_single = isinstance(value, (str, Mapping, *_BYTES)) or getattr(value, "ndim", None) == 0
+    return isinstance(value, Collection) and not is_single
+
+
+def _list_parameter(values: Collection[object]) -> str:
+    elements = [_typed(value) for value in values]
+    names = {name for name, text in elements if text != "null"}
+    if len(names) == 1 and (name := names.pop()):
+        return _with_type(f"{name}[]", f"[{','.join(text for _, text in elements)}]")
+    return f"[{','.join(_with_type(*element) for element in elements)}]"
+
+
+def _with_type(name: str | None, text: str) -> str:
+    return f'{{"type":"{name}","value":{text}}}' if name else text
+
+
+def _typed(value: Any) -> tuple[str | None, str]:
+    """A value's SQL type, unless its JSON says that, and its JSON."""
+    if is_missing(value):
+        return None, "null"
+    if getattr(value, "ndim", None) == 0 and _kind(value) in ("b", "i", "u", "f", "M"):
+        value = _without_numpy(value)
+    if isinstance(value, decimal.Decimal) and not value.is_finite():
+        value = float(value)
+    if isinstance(value, float) and math.isfinite(value):
+        text = float.__repr__(value)
+        return None, text if "e" in text else f"{text}e0"  # As in SQL, an exponent makes a DOUBLE.
+    if isinstance(value, datetime.datetime):
+        return "TIMESTAMP" if value.utcoffset() is None else "TIMESTAMPTZ", f'"{_with_iso_offset(value).isoformat()}"'
+    if isinstance(value, datetime.time) and value.tzinfo is None:
+        return "TIME", f'"{value.isoformat()}"'
+    return next((name for kind, name in _SQL_TYPES if isinstance(value, kind)), None), to_json(value).decode()
+
+
+def _with_iso_offset(time: datetime.datetime) -> datetime.datetime:
+    """An old zone's offset may have seconds, which ISO 8601 cannot spell."""
+    offset = time.utcoffset()
+    return time.astimezone(datetime.timezone.utc) if offset and offset.total_seconds() % 60 else time
 
 
 def _are_alike(one: "pandas.Index[Any]", other: "pandas.Index[Any]") -> bool:

@@ -4,13 +4,19 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.QueryRequest;
+import java.lang.reflect.Array;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -41,11 +47,14 @@ public final class Query {
         this.params = params;
     }
 
-    /** The parameters are {@code $1}, {@code $2} and so on. Dates, times and UUIDs travel as their ISO text. */
+    /**
+     * The parameters are {@code $1}, {@code $2} and so on. Each has the SQL type of its class, and only a string takes the type that it
+     * meets. A collection, or an array other than {@code byte[]}, is a list.
+     */
     public static Query of(String sql, @Nullable Object... params) {
         @Nullable Object[] plain = new Object[params.length];
         for (int index = 0; index < params.length; index++) {
-            plain[index] = toWire(params[index]);
+            plain[index] = toParameter(params[index]);
         }
         return new Query(whole(sql), Collections.unmodifiableList(Arrays.asList(plain)));
     }
@@ -150,15 +159,31 @@ public final class Query {
         return text;
     }
 
-    private static @Nullable Object toWire(@Nullable Object value) {
+    private static @Nullable Object toParameter(@Nullable Object value) {
+        List<@Nullable Object> elements;
+        if (value instanceof Collection<?> collection) {
+            elements = new ArrayList<>(collection);
+        } else if (value != null && value.getClass().isArray() && !(value instanceof byte[])) {
+            elements = new ArrayList<>();
+            for (int index = 0; index < Array.getLength(value); index++) {
+                elements.add(Array.get(value, index));
+            }
+        } else {
+            return toSingle(value);
+        }
+        elements.replaceAll(Query::toSingle);
+        return Collections.unmodifiableList(elements);
+    }
+
+    private static @Nullable Object toSingle(@Nullable Object value) {
         return switch (value) {
             case null -> null;
-            case Boolean _, Number _, byte[] _ -> value;
+            case BigDecimal number -> QueryRequest.asDecimal(number);
+            case Boolean _, Number _, byte[] _, LocalDate _, LocalTime _, LocalDateTime _, Instant _, UUID _ -> value;
             case String text -> whole(text);
-            case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
-            case OffsetDateTime time -> time.toInstant().toString();
-            case ZonedDateTime time -> time.toInstant().toString();
-            case Temporal _, UUID _ -> value.toString();
+            case OffsetDateTime time -> time.toInstant();
+            case ZonedDateTime time -> time.toInstant();
+            case Temporal _ -> value.toString();
             default ->
                 throw new IllegalArgumentException(
                         "A %s cannot be a parameter".formatted(value.getClass().getName()));

@@ -53,7 +53,7 @@ class QueryTest {
 
         assertThat(result.toList()).extracting(row -> row.getLong("n")).containsExactly(0L, 1L, 2L, 3L);
         assertThat(result.cut()).isEqualTo(TOKEN);
-        assertThat(seen.join().params()).containsExactly(7, null, "2027-01-05T09:30:00");
+        assertThat(seen.join().params()).containsExactly(7, null, LocalDateTime.of(2027, 1, 5, 9, 30));
         assertThat(seen.join().after()).containsExactly(TOKEN);
         assertThat(seen.join().staleOk()).isTrue();
     }

@@ -6,16 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.wire.Connection;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
+import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +31,7 @@ class SwappedTableTest {
     record ByName(String table, int timeoutMillis) {}
 
     @Test
-    void anEarlierClientStillAsksByName(@TempDir Path directory) throws IOException {
+    void aClientThatAsksByNameOrQueriesInSmileIsToldToUpgrade(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
                 Network network = new Network("test", 1)) {
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = 2)");
@@ -35,10 +40,14 @@ class SwappedTableTest {
             Watermarks.Request request =
                     Records.fromBytes(Records.toBytes(new ByName("t", 120_000)), Watermarks.Request.class);
 
-            Watermarks answer =
-                    connection.call(ClientProtocol.WATERMARKS, request, 120_000).join();
+            Method<QueryRequest, Empty> inSmile =
+                    Method.of(4, "query", Method.Lane.BULK, QueryRequest.class, Empty.class);
+            QueryRequest query =
+                    new QueryRequest("SELECT $1", List.of(1), List.of(), List.of(), false, Level.REPLICATED, 120_000);
 
-            assertThat(answer.stages().get("durable").positions()).hasSize(2);
+            assertThatThrownBy(connection.call(ClientProtocol.WATERMARKS, request, 120_000)::join)
+                    .hasMessageContaining("upgrade");
+            assertThatThrownBy(connection.call(inSmile, query, 120_000)::join).hasMessageContaining("upgrade");
         }
     }
 

@@ -15,9 +15,9 @@ public final class ClientProtocol {
     public static final Method<StatusRequest, WriteStatus> STATUS =
             Method.of(3, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
 
-    /** {@link #QUERY} as the clients of releases up to 0.2 send it. */
-    public static final Method<QueryRequest, QueryPage> SMILE_QUERY =
-            Method.of(4, "query", Method.Lane.BULK, QueryRequest.class, QueryPage.class);
+    /** The query of clients up to release 0.2, who are told to upgrade. */
+    public static final Method<Empty, Empty> RETIRED_QUERY =
+            Method.of(4, "query", Method.Lane.BULK, Empty.class, Empty.class);
 
     public static final Method<QueryPage.Next, QueryPage> NEXT_PAGE =
             Method.of(5, "next page", Method.Lane.BULK, QueryPage.Next.class, QueryPage.class);
@@ -38,6 +38,10 @@ public final class ClientProtocol {
     /** It fences nothing. A batch that is too old to be remembered gets {@code ALREADY_WRITTEN}. */
     public static final Method<StatusRequest, WrittenBatch> RECALL =
             Method.of(22, "recall", Method.Lane.CONTROL, StatusRequest.class, WrittenBatch.class);
+
+    /** Waits until the Kafka sink has written a record, and gives its token as text. */
+    public static final Method<KafkaOffset.Request, String> KAFKA_TOKEN =
+            Method.of(30, "kafka token", Method.Lane.CONTROL, KafkaOffset.Request.class, String.class);
 
     private ClientProtocol() {}
 }

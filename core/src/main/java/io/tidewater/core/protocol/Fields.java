@@ -46,15 +46,19 @@ final class Fields {
         if (count == 0) {
             return List.of();
         }
-        if (count > MAX_ITEMS) {
-            throw new IllegalArgumentException(
-                    "a list has %,d items, and the limit is %,d".formatted(count, MAX_ITEMS));
-        }
+        requireFew(count);
         List<T> items = new ArrayList<>();
         while (items.size() < count) {
             items.add(reader.apply(in));
         }
         return items;
+    }
+
+    static void requireFew(int count) {
+        if (count > MAX_ITEMS) {
+            throw new IllegalArgumentException(
+                    "a list has %,d items, and the limit is %,d".formatted(count, MAX_ITEMS));
+        }
     }
 
     private static int readCount(ByteBuf in) {

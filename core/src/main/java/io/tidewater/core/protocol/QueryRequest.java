@@ -1,10 +1,10 @@
 package io.tidewater.core.protocol;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One SQL statement.
  *
- * @param params values for {@code $1}, {@code $2} and so on: null, Boolean, a Number, String or byte[]
+ * @param params values for {@code $1}, {@code $2} and so on: null, Boolean, a Number, byte[], LocalDate, LocalTime, LocalDateTime,
+ *     Instant, UUID, a String, which takes the type that it meets, or a List of those
  * @param after the result includes at least these rows
  * @param at if not empty, the result is read at exactly this cut
  * @param level for INSERT
@@ -31,9 +32,10 @@ public record QueryRequest(
         int timeoutMillis,
         List<Token> since,
         @Nullable Level follow) {
+    private static final int MAX_DECIMAL_DIGITS = 38;
+
     public QueryRequest {
-        // A client of an earlier release sends none.
-        since = List.copyOf(requireNonNullElse(since, List.of()));
+        since = List.copyOf(since);
         requireNonNull(sql, "sql");
         requireNonNull(params, "params");
         after = List.copyOf(after);
@@ -66,6 +68,28 @@ public record QueryRequest(
     public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
         List<@Nullable Object> changed = new ArrayList<>(params);
         changed.replaceAll(change);
-        return new QueryRequest(sql, changed, after, at, staleOk, level, timeoutMillis, since, follow);
+        return withStatement(sql, changed);
+    }
+
+    public QueryRequest withStatement(String text, List<@Nullable Object> values) {
+        return new QueryRequest(text, values, after, at, staleOk, level, timeoutMillis, since, follow);
+    }
+
+    /**
+     * The number with a scale that a DECIMAL can have.
+     *
+     * @throws IllegalArgumentException if no DECIMAL holds all of its digits
+     */
+    public static BigDecimal asDecimal(BigDecimal number) {
+        BigDecimal shortest = digitsOf(number) > MAX_DECIMAL_DIGITS ? number.stripTrailingZeros() : number;
+        if (digitsOf(shortest) > MAX_DECIMAL_DIGITS) {
+            throw new IllegalArgumentException(
+                    "a DECIMAL has at most %d digits; round it, or pass a double".formatted(MAX_DECIMAL_DIGITS));
+        }
+        return shortest.setScale(Math.max(0, shortest.scale()));
+    }
+
+    private static long digitsOf(BigDecimal number) {
+        return Math.max(0, (long) number.precision() - number.scale()) + Math.max(0, number.scale());
     }
 }

@@ -5,8 +5,15 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Records;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A query's components in order, as {@link Fields}. Each parameter starts with a letter for its type. */
@@ -29,7 +36,7 @@ final class RequestCodec implements Codec<QueryRequest> {
     public QueryRequest decode(ByteBuf in) {
         return new QueryRequest(
                 Fields.readText(in),
-                Fields.<@Nullable Object>readList(in, RequestCodec::readParameter),
+                readParameters(in),
                 Fields.readList(in, RequestCodec::readToken),
                 Fields.readList(in, RequestCodec::readToken),
                 in.readBoolean(),
@@ -58,16 +65,47 @@ final class RequestCodec implements Codec<QueryRequest> {
             case Long _, Integer _ -> out.writeByte('i').writeLong(((Number) value).longValue());
             case String text -> Fields.writeText(out.writeByte('s'), text);
             case Double number -> out.writeByte('d').writeDouble(number);
+            case LocalDate date -> out.writeByte('D').writeLong(date.toEpochDay());
+            case LocalTime time -> out.writeByte('t').writeLong(time.toNanoOfDay());
+            case LocalDateTime time -> writeInstant(out.writeByte('T'), time.toInstant(ZoneOffset.UTC));
+            case Instant time -> writeInstant(out.writeByte('Z'), time);
+            case UUID id ->
+                out.writeByte('u').writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
+            case List<?> list -> Fields.writeList(out.writeByte('l'), list, RequestCodec::writeParameter);
             default -> Fields.writeBytes(out.writeByte('r'), Records.toBytes(value));
         }
     }
 
-    private static @Nullable Object readParameter(ByteBuf in) {
-        return switch (in.readByte()) {
+    private static void writeInstant(ByteBuf out, Instant time) {
+        out.writeLong(time.getEpochSecond()).writeInt(time.getNano());
+    }
+
+    /** The elements of all lists together are bounded as those of one are. */
+    private static List<@Nullable Object> readParameters(ByteBuf in) {
+        int[] elements = {0};
+        return Fields.<@Nullable Object>readList(in, _ -> {
+            byte type = in.readByte();
+            if (type != 'l') {
+                return readSingle(type, in);
+            }
+            List<@Nullable Object> list = Fields.<@Nullable Object>readList(in, _ -> readSingle(in.readByte(), in));
+            elements[0] += list.size();
+            Fields.requireFew(elements[0]);
+            return list;
+        });
+    }
+
+    private static @Nullable Object readSingle(byte type, ByteBuf in) {
+        return switch (type) {
             case 'n' -> null;
             case 'i' -> narrowed(in.readLong());
             case 's' -> Fields.readText(in);
             case 'd' -> in.readDouble();
+            case 'D' -> LocalDate.ofEpochDay(in.readLong());
+            case 't' -> LocalTime.ofNanoOfDay(in.readLong());
+            case 'T' -> LocalDateTime.ofEpochSecond(in.readLong(), in.readInt(), ZoneOffset.UTC);
+            case 'Z' -> Instant.ofEpochSecond(in.readLong(), in.readInt());
+            case 'u' -> new UUID(in.readLong(), in.readLong());
             case 'r' -> single(Records.fromClient(Fields.readBytes(in), Object.class));
             default -> throw new IllegalArgumentException("a parameter has no known type");
         };

@@ -20,7 +20,7 @@ public record Watermarks(Map<String, Stage> stages) {
      */
     public record Stage(@Nullable Token token, long[] positions, List<Laggard> behind) {}
 
-    /** @param tableId decides over the name. Clients before 0.4.0 leave it out */
+    /** @param tableId decides over the name. A request without it is refused */
     public record Request(String table, @Nullable Long tableId, int timeoutMillis) {
         public Request {
             requireNonNull(table, "table");

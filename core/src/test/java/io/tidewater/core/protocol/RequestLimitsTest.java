@@ -14,24 +14,19 @@ import org.junit.jupiter.api.Test;
 class RequestLimitsTest {
     @Test
     void aQueryMayHaveMoreParametersThanAStatementCanNameButNotMillions() {
-        for (var method : List.of(ClientProtocol.QUERY, ClientProtocol.SMILE_QUERY)) {
-            assertThat(sendWith(method, 200_000).params()).hasSize(200_000);
-            assertThatThrownBy(() -> sendWith(method, 600_000)).hasMessageMatching("(?s).*500.?000.*");
-        }
+        assertThat(send(Collections.nCopies(200_000, 1)).params()).hasSize(200_000);
+        assertThatThrownBy(() -> send(Collections.nCopies(600_000, 1))).hasMessageMatching("(?s).*500.?000.*");
+        assertThatThrownBy(() -> send(Collections.nCopies(3, Collections.nCopies(200_000, 1))))
+                .hasMessageMatching("(?s).*500.?000.*");
+        assertThatThrownBy(() -> send(List.of(List.of(List.of(1))))).isInstanceOf(IllegalArgumentException.class);
     }
 
-    private static QueryRequest sendWith(Method<QueryRequest, QueryPage> method, int parameters) {
+    private static QueryRequest send(List<Object> parameters) {
+        Method<QueryRequest, QueryPage> method = ClientProtocol.QUERY;
         ByteBuf bytes = Unpooled.buffer();
         method.request()
                 .encode(
-                        new QueryRequest(
-                                "SELECT 1",
-                                Collections.nCopies(parameters, 1),
-                                List.of(),
-                                List.of(),
-                                false,
-                                Level.REPLICATED,
-                                1),
+                        new QueryRequest("SELECT 1", parameters, List.of(), List.of(), false, Level.REPLICATED, 1),
                         bytes);
         return method.request().decode(bytes);
     }

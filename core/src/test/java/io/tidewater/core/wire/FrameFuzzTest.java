@@ -89,12 +89,8 @@ class FrameFuzzTest {
 
     @Test
     void aRequestThatLacksAFieldIsNotDecoded() {
-        for (Method<?, ?> method : List.of(
-                ClientProtocol.STATUS,
-                ClientProtocol.SMILE_QUERY,
-                ClientProtocol.WAIT,
-                ClientProtocol.ROUTE,
-                ClientProtocol.WATERMARKS)) {
+        for (Method<?, ?> method :
+                List.of(ClientProtocol.STATUS, ClientProtocol.WAIT, ClientProtocol.ROUTE, ClientProtocol.WATERMARKS)) {
             ByteBuf bare = Unpooled.wrappedBuffer(Records.toBytes(Map.of("timeoutMillis", 1)));
             assertThatThrownBy(() -> method.request().decode(bare), method.name())
                     .hasRootCauseInstanceOf(NullPointerException.class);

@@ -2,7 +2,6 @@ package io.tidewater.server.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -17,26 +16,19 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.server.format.JsonResult;
 import io.tidewater.server.format.RowFormat;
-import io.tidewater.server.format.TextValues;
 import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
-import io.tidewater.server.postgres.session.Unrolled;
-import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.service.ClientParameters;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
 public final class SqlEndpoint {
@@ -56,21 +48,18 @@ public final class SqlEndpoint {
     private CompletableFuture<HttpRoutes.Reply> begin(Exchange exchange) throws IOException {
         Arguments arguments = Arguments.ofBody(
                 exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
-        List<@Nullable Object> params = new ArrayList<>();
-        arguments.list("params").forEach(value -> params.add(value.isArray() ? elements(value) : parameter(value)));
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
-        Unrolled statement = unroll(arguments.text("sql"), params);
-        QueryRequest request = new QueryRequest(
-                statement.sql(),
-                statement.values(),
+        QueryRequest request = ClientParameters.bind(new QueryRequest(
+                arguments.text("sql"),
+                JsonParameters.read(arguments.list("params")),
                 arguments.tokens("after"),
                 arguments.tokens("at"),
                 arguments.flag("stale_ok"),
                 arguments.level(),
                 deadline.remainingMillis(),
                 arguments.tokens("since"),
-                arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
+                arguments.has("follow") ? Level.parse(arguments.text("follow")) : null));
         long beganNanos = System.nanoTime();
         String ticket = exchange.header(Tickets.HEADER);
         return ticket == null
@@ -171,43 +160,5 @@ public final class SqlEndpoint {
                 .filter(format -> format.name().equalsIgnoreCase(arguments.text("format")))
                 .findFirst()
                 .orElseThrow(() -> Arguments.invalid("'format' must be json, csv or arrow"));
-    }
-
-    private static Unrolled unroll(String sql, List<@Nullable Object> params) {
-        try {
-            return Unrolled.isFlat(List.of(), params)
-                    ? new Unrolled(sql, List.of(), params, Set.of())
-                    : Unrolled.ofArraysOnly(sql, params);
-        } catch (PostgresException e) {
-            throw new TidewaterException(ErrorCode.INVALID_SQL, e.text(), e);
-        }
-    }
-
-    private static List<@Nullable Object> elements(JsonNode array) {
-        List<@Nullable Object> elements = new ArrayList<>();
-        array.forEach(element -> elements.add(parameter(element)));
-        return elements;
-    }
-
-    private static @Nullable Object parameter(JsonNode value) {
-        return switch (value.getNodeType()) {
-            case NULL -> null;
-            case BOOLEAN -> value.booleanValue();
-            case STRING -> TextValues.asParameter(Arguments.whole(value.textValue()));
-            case NUMBER -> value.numberValue();
-            default -> bytes(value);
-        };
-    }
-
-    private static byte[] bytes(JsonNode value) {
-        if (value.size() != 1 || !value.path("base64").isTextual()) {
-            throw Arguments.invalid(
-                    "A parameter must be null, true, false, a number, a string, {\"base64\": ...}, or an array of those");
-        }
-        try {
-            return Base64.getDecoder().decode(value.path("base64").textValue());
-        } catch (IllegalArgumentException e) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A parameter's bytes are not base64", e);
-        }
     }
 }

@@ -19,8 +19,9 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.Stages;
 import io.tidewater.peers.SocketPeers;
-import io.tidewater.server.format.TextValues;
 import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.service.ClientParameters;
+import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.MemoryPool;
@@ -63,7 +64,9 @@ public final class NativeEndpoints {
                                         original.checksum(),
                                         table.definition().schemas()))));
         servePages(ClientProtocol.QUERY, this::query);
-        servePages(ClientProtocol.SMILE_QUERY, this::query);
+        serve(ClientProtocol.RETIRED_QUERY, (_, _) -> {
+            throw clientTooOld();
+        });
         serve(
                 ClientProtocol.NODES,
                 (_, _) -> CompletableFuture.completedFuture(
@@ -79,16 +82,21 @@ public final class NativeEndpoints {
                                 abandoned)
                         .thenApply(_ -> Empty.VALUE));
         serve(ClientProtocol.WATERMARKS, (request, caller) -> {
+            if (request.tableId() == null) {
+                throw clientTooOld();
+            }
             Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-            return services.tables()
-                    .byNameOrId(request.table(), request.tableId(), deadline)
-                    .thenCompose(table -> {
-                        Stages.requireAnyRight(caller.access(), table.definition());
-                        return services.stages()
-                                .progress(table.definition().id(), deadline)
-                                .thenComposeAsync(progress -> services.stages().forClient(progress, caller.access()));
-                    });
+            return services.tables().byId(request.tableId(), deadline).thenCompose(table -> {
+                Stages.requireAnyRight(caller.access(), table.definition());
+                return services.stages()
+                        .progress(table.definition().id(), deadline)
+                        .thenComposeAsync(progress -> services.stages().forClient(progress, caller.access()));
+            });
         });
+        serveLong(
+                ClientProtocol.KAFKA_TOKEN,
+                (request, caller, abandoned) -> KafkaTokens.await(services, request, caller.access(), abandoned)
+                        .thenApply(Object::toString));
         serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
     }
 
@@ -106,6 +114,12 @@ public final class NativeEndpoints {
                 method,
                 (request, caller, abandoned) -> handler.handle(request, valid(caller), abandoned),
                 cursors::whenTaken);
+    }
+
+    private static TidewaterException clientTooOld() {
+        return Problem.of(ErrorCode.INVALID_REQUEST, "This client is too old; upgrade it to release 0.4.0 or later")
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .toException();
     }
 
     /** A connection outlives its greeting, so each request needs the key to be good still. */
@@ -140,7 +154,7 @@ public final class NativeEndpoints {
 
     private CompletableFuture<QueryPage> query(
             QueryRequest given, SocketPeers.Caller caller, CompletableFuture<Void> abandoned) {
-        QueryRequest request = given.mapParams(TextValues::asParameter);
+        QueryRequest request = ClientParameters.bind(given);
         long beganNanos = System.nanoTime();
         return services.shortReads()
                 .answer(request, caller.access())

@@ -53,7 +53,8 @@ public final class Arguments {
     public static Arguments ofBody(Exchange exchange, String... allowed) throws IOException {
         try {
             JsonNode tree = exchange.hasSmallBody()
-                    ? Json.MAPPER.readTree(exchange.body().readNBytes(exchange.bodyBytes()))
+                    ? SqlNumbers.readTree(
+                            Json.MAPPER.createParser(exchange.body().readNBytes(exchange.bodyBytes())))
                     : readLarge(exchange);
             if (tree instanceof ObjectNode body) {
                 return new Arguments(queryOf(exchange).setAll(body), List.of(allowed));
@@ -86,7 +87,7 @@ public final class Arguments {
             exchange.memory().growTo(peakBytes);
             return peakBytes;
         });
-        JsonNode tree = Json.MAPPER.readTree(exchange.body());
+        JsonNode tree = SqlNumbers.readTree(Json.MAPPER.createParser(exchange.body()));
         exchange.memory().shrinkTo(2 * bytes + HEAP_PER_TOKEN * tokens);
         return tree;
     }

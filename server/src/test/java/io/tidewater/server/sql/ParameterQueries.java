@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,11 +33,6 @@ public final class ParameterQueries {
 
         static Value text(String text, String meant) {
             return new Value(text, "'" + text + "'", meant.formatted(text));
-        }
-
-        /** The Java client sends dates, times and UUIDs as their text. */
-        String literalBy(Way way) {
-            return way == Way.NATIVE && (sent instanceof Temporal || sent instanceof UUID) ? "'" + sent + "'" : literal;
         }
 
         boolean goesBy(Way way) {
@@ -189,7 +183,7 @@ public final class ParameterQueries {
                 sql,
                 Collections.nCopies(count, value.sent()),
                 way,
-                sql.replace("?", "(" + value.literalBy(way) + ")"),
+                sql.replace("?", "(" + value.literal() + ")"),
                 sql.replace("?", "(" + value.meant() + ")"));
     }
 

@@ -21,12 +21,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one statement's parameters, and its one reading of the clock. A value acts as its literal would. */
 public final class Arguments {
     private static final int MAX_DECIMAL_DIGITS = 38;
+
+    /** These have literals, which a short read is spared the making of. */
+    private static final Set<Class<?>> COMMON = Set.of(
+            Long.class, Integer.class, String.class, LocalDate.class, LocalDateTime.class, Instant.class, UUID.class);
 
     private final List<@Nullable Object> values = new ArrayList<>();
 
@@ -44,7 +49,7 @@ public final class Arguments {
                         case null, default -> value;
                     });
             // Making its literal refuses a value that has none.
-            if (!(value instanceof Long || value instanceof Integer || value instanceof String)) {
+            if (value != null && !COMMON.contains(value.getClass())) {
                 literal(new Expr.Parameter(values.size()));
             }
         }

@@ -89,6 +89,8 @@ public final class Constants {
                     case DATE -> instant(value).map(time -> time.truncatedTo(ChronoUnit.DAYS));
                     case INTEGER, BIGINT ->
                         value instanceof Integer || value instanceof Long ? whole(value) : Optional.empty();
+                    case TEXT ->
+                        Optional.of(value).filter(_ -> value instanceof String && sqlType.matches("(?i)text|varchar"));
                     default -> Optional.empty();
                 })
                 .map(Object.class::cast);

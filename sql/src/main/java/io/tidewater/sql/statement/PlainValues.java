@@ -9,6 +9,7 @@ import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Constants;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.temporal.Temporal;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -112,7 +113,11 @@ public final class PlainValues {
             // A whole number is cast exactly, and the column refuses any other.
             return type.equals(ColumnType.BIGINT) && add(column, new BigDecimal(((Number) value).doubleValue()));
         }
-        if (!(value instanceof String) || type.equals(ColumnType.TEXT)) {
+        boolean isConverted = value instanceof String
+                ? !type.equals(ColumnType.TEXT)
+                : value instanceof Temporal
+                        && (type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ));
+        if (value == null || !isConverted) {
             column.add(value);
             return value != null || column.column().nullable();
         }

@@ -9,13 +9,17 @@ import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.SqlService;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> values, Set<Integer> compared) {
     /** The longest statement that runs. */
     private static final int MAX_CHARS = 1 << 20;
+
+    private static final int MAX_DECIMAL_DIGITS = 38;
+
+    private static final Pattern ARRAY_TYPE = Pattern.compile(
+            "(?i)\\s*+(double precision|timestamp with(?:out)? time zone|\\w++(?:\\s*+\\([\\d, ]++\\))?)\\s*+\\[\\s*+]");
 
     /** A test of whether a value is in an array. Its text from {@code start} to {@code end} is replaced. */
     private record Membership(int start, int end, String opening, String cast, String closing) {}
@@ -72,6 +81,14 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
             Casts.Cast ofList = membership == null ? Casts.of(lexemes, at) : null;
             boolean keepsScales = ofList != null && ofList.isArray() && ofList.isToNumeric();
             String cast = membership != null ? membership.cast() : keepsScales ? "::numeric" : "";
+            if (array != null && membership == null && !isOfOneType(array)) {
+                // DuckDB would find one type for the elements before it cast the list.
+                String target = keepsScales ? null : elementTypeOfCast(sql, lexemes, at);
+                cast = target == null ? cast : "::" + target;
+                if (target == null) {
+                    requireOneDecimal(array, lexeme);
+                }
+            }
             StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
@@ -110,11 +127,60 @@ public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Ob
         return new Unrolled(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
     }
 
+    /** Each decimal has a type of its own. */
+    private static boolean isOfOneType(List<?> array) {
+        List<Class<?>> classes = array.stream()
+                .filter(Objects::nonNull)
+                .<Class<?>>map(element -> element instanceof Integer ? Long.class : element.getClass())
+                .distinct()
+                .toList();
+        return classes.size() <= 1 && !classes.contains(BigDecimal.class);
+    }
+
+    /** The T of {@code $1::T[]} or {@code CAST($1 AS T[])}, or null if the parameter has no such cast. */
+    private static @Nullable String elementTypeOfCast(String sql, List<Lexeme> lexemes, int at) {
+        int end = at + 1;
+        int before = at - 1;
+        while (is(lexemes, before, "(") && is(lexemes, end, ")") && !isCall(lexemes, before)) {
+            before--;
+            end++;
+        }
+        if (!is(lexemes, end, "::") && !(is(lexemes, end, "as") && is(lexemes, before - 1, "cast"))) {
+            return null;
+        }
+        Matcher type = ARRAY_TYPE.matcher(sql).region(lexemes.get(end).end(), sql.length());
+        return type.lookingAt() ? type.group(1) : null;
+    }
+
+    private static boolean isCall(List<Lexeme> lexemes, int parenthesis) {
+        return parenthesis > 0 && lexemes.get(parenthesis - 1).isName() && !is(lexemes, parenthesis - 1, "select");
+    }
+
+    /** DuckDB would round them all to the places that are left beside the largest. */
+    private static void requireOneDecimal(List<?> array, Lexeme parameter) {
+        long wholeDigits = 0;
+        long places = 0;
+        for (Object element : array) {
+            if (element instanceof Double || element instanceof Float) {
+                return;
+            }
+            if (element instanceof Number number) {
+                BigDecimal exact = new BigDecimal(number.toString());
+                wholeDigits = Math.max(wholeDigits, (long) exact.precision() - exact.scale());
+                places = Math.max(places, exact.stripTrailingZeros().scale());
+            }
+        }
+        if (places > 0 && wholeDigits + places > MAX_DECIMAL_DIGITS) {
+            throw SqlState.OUT_OF_RANGE.error("No DECIMAL holds all the numbers of %s; cast it, as in %<s::DOUBLE[]"
+                    .formatted(parameter.value()));
+        }
+    }
+
     Unrolled withSql(String other) {
         return new Unrolled(other, declaredOids, values, compared);
     }
 
-    private static void requireRoom(int characters) {
+    public static void requireRoom(int characters) {
         if (characters > MAX_CHARS) {
             throw Problem.of(
                             ErrorCode.TOO_LARGE,
