@@ -23,3 +23,9 @@ An option `--totals skip` was weighed. What it drops would depend on whether the
 Subtotals in the middle of a file are not noticed.
 
 **Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused` and `lastRowsOfNullsArePaddingAndSerialDatesAreNumbers`.
+
+## Resaved files
+
+One CSV and one JSON Lines sample were rewritten in 124 ways, as spreadsheets and people save them, and read into a new table; the CSV ones also into an existing one. No value was changed.
+Full-width digits and the negatives `(17.75)` and `17.75-` were refused by a numeric column, and made a new one TEXT. They are now numbers. For a new column the negatives need a fraction, because `(1)` and `2-` are also footnotes and grades.
+Left as they were: a cell such as `#DIV/0!` makes a new column TEXT, and `""` is the empty text even where the writer quotes everything.

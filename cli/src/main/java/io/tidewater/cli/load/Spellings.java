@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
+import java.text.Normalizer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -20,6 +21,10 @@ final class Spellings {
     private static final Pattern POINT_NUMBER = number(",", "\\.");
     private static final Pattern COMMA_NUMBER = number(".", ",");
     private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf(inity)?)");
+
+    private static final Pattern ACCOUNTING_NEGATIVE = Pattern.compile("\\((\\d[^()]*)\\)|(\\d[^-]*)-");
+    /** Signs, marks and digits. */
+    private static final Pattern FULL_WIDTH = Pattern.compile("[\uFF0B-\uFF0E\uFF10-\uFF19]+");
 
     private static final String ISO_SHAPE = "0000-00-00T00:00:00.0";
     private static final String TIME =
@@ -77,7 +82,11 @@ final class Spellings {
             return text;
         }
         if (!form.matcher(text).matches()) {
-            return NOT_FINITE.matcher(text).matches() ? text : null;
+            String usual = inUsualForm(text);
+            if (usual.equals(text)) {
+                return NOT_FINITE.matcher(text).matches() ? text : null;
+            }
+            return standardNumber(usual, form, mark);
         }
         StringBuilder plain = new StringBuilder(text.length());
         for (int index = 0; index < text.length(); index++) {
@@ -89,6 +98,19 @@ final class Spellings {
             }
         }
         return plain.toString();
+    }
+
+    /** Whether it has the form that accounts give a negative number. Footnotes and grades have it too. */
+    static boolean isAccountingNegative(String field) {
+        return ACCOUNTING_NEGATIVE.matcher(field.strip()).matches();
+    }
+
+    /** With ASCII for East Asian full-width characters, and with a minus in front. */
+    private static String inUsualForm(String text) {
+        String narrow =
+                FULL_WIDTH.matcher(text).replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC));
+        Matcher negative = ACCOUNTING_NEGATIVE.matcher(narrow);
+        return negative.matches() ? "-" + Objects.requireNonNullElse(negative.group(1), negative.group(2)) : narrow;
     }
 
     private static boolean isDigits(String text, int start, int end) {

@@ -81,6 +81,9 @@ class FaithfulLoadTest {
             n\ts¶1\t"hum¶2\t5"                           |                  | enclosing   | `1,hum↵2\t5`
             n\ts¶1\t"two¶lines"                          |                  |             | `1,two↵lines`
             n,s¶1,"Elm St¶Leeds, UK"                     |                  |             | `1,Elm St↵Leeds, UK`
+            v,w¶"(1,234.50)",17.75-¶２．５,1             |                  |             | -1234.5,-17.75¶2.5,1.0
+            v,w¶(3),4-                                   | v INT, w INT     |             | -3,-4
+            note,grade¶(1),2-¶2,3                        |                  |             | (1),2-¶2,3
             v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
             """)
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
