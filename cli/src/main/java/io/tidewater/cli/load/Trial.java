@@ -3,9 +3,9 @@ package io.tidewater.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.server.format.TextValues;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -314,7 +314,7 @@ final class Trial {
         try {
             // Only a JSON string can spell half of a surrogate pair.
             if (!type.equals(ColumnType.TEXT) || form == Records.Form.STRING) {
-                TextValues.parseInto(scratch.column(0), standard.toCharArray(), 0, standard.length());
+                TextParser.parseInto(scratch.column(0), standard.toCharArray(), 0, standard.length());
                 scratch.truncate(0);
             }
         } catch (IllegalArgumentException e) {
