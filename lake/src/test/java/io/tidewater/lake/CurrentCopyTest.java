@@ -160,9 +160,9 @@ class CurrentCopyTest {
         assertWaitsForTheRightStore();
     }
 
-    /** A known issue: the row should wait, but the store that most voters reach counts as the cluster's. */
+    /** A limit of the guarantees: the row does not wait, since the store that most voters reach counts as the cluster's. */
     @Test
-    void expectedFailureOfMostVotersOnOneCopy() {
+    void showsTheLimitOfMostVotersOnOneCopy() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.route = (node, _) -> node == 2 ? cluster.store : copy;
 
@@ -182,9 +182,9 @@ class CurrentCopyTest {
         cluster.assertAllDurable();
     }
 
-    /** A known issue: the row should wait, but to this node all is as if it had the right store and the others could not reach it. */
+    /** A limit of the guarantees: the row does not wait, since to this node all is as if it had the right store and the others could not reach it. */
     @Test
-    void expectedFailureOfACommitterOnTheCopyWhileNoOtherNodeReachesTheStore() {
+    void showsTheLimitOfACommitterOnTheCopyWhileNoOtherNodeReachesTheStore() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.store.setDown(true);
         mislead(0);
@@ -195,9 +195,9 @@ class CurrentCopyTest {
         assertThat(cluster.store.bytes(POINTER)).isEqualTo(before);
     }
 
-    /** A known issue: the row should wait, but each look goes to the right store. */
+    /** A limit of the guarantees: the row does not wait, since each look goes to the right store. */
     @Test
-    void expectedFailureOfAGatewayThatSendsOnlySomeRequestsToTheCopy() {
+    void showsTheLimitOfAGatewayThatSendsOnlySomeRequestsToTheCopy() {
         byte[] before = cluster.store.bytes(POINTER);
         cluster.route = (node, call) -> node == 0 && call.equals("putIf") ? copy : cluster.store;
 

@@ -204,9 +204,9 @@ class OldCopyTest {
                 .hasMessageContaining("old copy");
     }
 
-    /** A known issue: the row should wait for the right store, but no running node knows that this one has gone back. */
+    /** A limit of the guarantees: the row does not wait for the right store, since no running node knows that this one has gone back. */
     @Test
-    void expectedFailureOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
+    void showsTheLimitOfACommitterWhileAllThatSawTheLostRowsAreDown() throws IOException {
         cluster.store.put(POINTER, old, deadline());
         cluster.kill(0);
         cluster.kill(1);
