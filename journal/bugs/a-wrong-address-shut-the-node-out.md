@@ -15,3 +15,5 @@ Keeping the last address that was tried fails after two wrong ones. Dropping the
 **What is left.** If the wrong address was tried from a copy or an empty folder, the original counts as replaced, and an operator must declare its successor gone.
 
 **Tests.** `NodeIdTest.aFolderComesBackFromAddressesAtWhichItWasRegisteredButNeverReached` fails without the fix. `theCopyThatAMoveHasLeftBehindStaysOut` guards the rule.
+
+**Later.** [A folder now records its runs](two-folders-with-one-id.md), which replaced this fix: the unreached run is in the folder, so that stays current.

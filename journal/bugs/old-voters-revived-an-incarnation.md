@@ -15,8 +15,16 @@ A registration was rejected as the signal: in an outage only a node with partiti
 
 **Cost.** A voter that has gone on in a copy of the store under the very same address stops a sound cluster that elects a leader in an outage, until the store is back.
 
-**Still open.** The two serve until they hear the third, and for the rest of their 10 s leases. While it and the store are silent, their disks and all that they can hear are the same as in a sound cluster
-that has lost a voter and restarts in an outage. Only refusing that restart would stop them, and it is promised to work.
+**Left open in 0.4.0.** The two serve until they hear the third, and for the rest of their 10 s leases. While it and the store are silent, their disks and all that they can hear are the same as in a sound cluster
+that has lost a voter and restarts in an outage. Only refusing that restart would stop them, and it was promised to work.
+
+**A third fix** refuses that restart. A log's word that a voter is gone counts only once the store's record has that log's incarnation, or an operator declares the voter gone again.
+A voter that is already taking part in the same incarnation confirms it too, so one voter's restart in an outage does not wait, and one `declare-gone` opens every voter's gate.
+
+Taking any answer from the store as enough was rejected, although the leader reads the record anyway: the store can fail between the two reads.
+The second fix stays, since it still stops a cluster whose operator has wrongly declared the later voter gone.
+
+**Its cost.** A cluster that has a gone voter, and whose other voters all restart in an outage, waits for the store or an operator.
 
 **Test.** In `VoterDiskTest`, `disksFromBeforeARestoreDoNotGoOnWithoutAVoterThatWasGoneThen` and `disksFromBeforeARestoreStopForGoodOnceTheLaterVoterStarts` each fail without their fix. `aRehearsalsVoterStopsNobodyInAnOutage` guards the other side, and
-`expectedFailureOfDisksFromBeforeARestoreWhileTheStoreAndTheLaterVoterAreSilent` shows what is open.
+`disksFromBeforeARestoreWaitWhileTheStoreAndTheLaterVoterAreSilent` was the expected failure. `aColdStartWithoutAGoneVoterWaitsForTheStoreAndOneVotersRestartDoesNot` shows the cost and its bounds.
