@@ -254,6 +254,10 @@ public final class Joining implements Voter.Voucher, AutoCloseable {
 
     /** A full disk must not keep the node out. Without the record its folder is stale, and so only bound to its address. */
     private void recordRun() {
+        if (kept.toFolder().joined() == ControlProtocol.Folder.Joined.NEVER) {
+            // It stays empty, so that its next run is judged as this one is.
+            return;
+        }
         try {
             file.write(kept);
         } catch (UncheckedIOException e) {

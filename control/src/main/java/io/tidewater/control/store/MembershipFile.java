@@ -19,9 +19,8 @@ final class MembershipFile {
     /**
      * Release 0.3.0 kept only the first two, and 0.4.0 the first four.
      *
-     * @param storeAddress empty until the folder has joined
      * @param aliases see {@link StoreProof#aliases}
-     * @param folderId that of the first run that asked to register from this folder
+     * @param folderId that of the first run that joined from this folder
      * @param joinedRunId the last run that has seen itself registered, or 0
      * @param laterRunIds those that have asked since. The controller may have registered one and never reached it
      */
