@@ -18,3 +18,24 @@ Lowering every token of an earlier incarnation would need no second check, but w
 **What is left.** Tokens of earlier releases, those that a Java client of one has passed on, and those given out while none of the partition's replicas answered do not have the last row. For them nothing can tell.
 
 **Tests.** `RestoredCutTest`, which had asserted the refusal, and `TokenTest`. `RestoredCutTest.expectedFailureOfTheSameCutWithoutItsLastRows` shows what is left.
+
+## The last row comes with the position
+
+A token that left while no replica answered had no last row, though a replica had proved its position a moment before. Now the answers for a cut, from a leader or a follower, and for watermarks
+have the last row of each start record. The prover asks its own log once and remembers it. That costs 8 bytes in an answer for each partition without a row in its epoch, and saves those paths the second round.
+
+Trips and mirrors still get last rows by the round, from the same memory. Three ways were weighed, and the last was built:
+
+| For short reads | Against |
+|---|---|
+| Carry last rows in their own protocols | Two more codecs and a mirror's state, on the hottest path, to save one round trip for each node and epoch |
+| Take the general path for any start record that the node does not know | After a failover hundreds of partitions start within a second, so most short reads would take it just when the cluster has a node less |
+| Ask as before, and take the general path only if nobody answers | The round stays |
+
+Two more sources of start records have no prover. A read `at` a cut returns the caller's own positions, so it now takes their last rows from the caller's tokens. A `stale_ok` read of a partition
+without replicas stands at the catalog's boundary, so the catalog is asked, which has every epoch's end.
+
+**What no fix reaches.** A token from before 0.4.0 has no last rows. Nor has a `stale_ok` cut that was given while neither the partition's replicas nor the store answered; its start record is durable, so only
+an older backup can lose it. The expected failure became `theSameCutWithoutItsLastRowsIsRefused`.
+
+**Tests.** `CutChooserTest.theLastRowComesWithThePosition`, `StartRecordsTest` and `DurablePositionsTest`. `RestoredCutTest` no longer waits for a token that has its last rows.

@@ -28,3 +28,5 @@ A batch that is written over HTTP is copied once more, to carry its long version
 **Tests.** `RestoredColumnsTest`, `FirstEpochsTest.aBackupStartsAboveTheEpochsAndSchemasOfItsEarlierRestoresAndOfItsOwnCluster`, and `ReleasedBackupTest` on real processes.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheNextFieldIdsOfTwoRestoresAThousandSecondsApart`, `expectedFailureOfTheFieldIdsOfOverAThousandColumnsAddedSinceTheBackup`.
+
+**Since then,** writes that name no columns are refused, so [the gap in field IDs has gone](../history-ids.md), and those two tests with it.

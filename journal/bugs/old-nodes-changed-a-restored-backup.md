@@ -26,3 +26,5 @@ Stopping the old nodes when their controller finds another cluster's record was 
 
 **Tests.** `OldCopyTest.nodesThatComeUponARestoredBackupAddNothingToIt` and `aPurgedTableThatTheStoreHasAgainIsNotDeleted`, `BackupsTest.restoredPointersShutOutTheNodesOfTheBackupsCluster`,
 and `RestoredNumbersTest.viewsAndIndexesOfARestoreHaveIdsOfTheirOwn`.
+
+**Since then,** restored views and indexes keep their IDs, since [a manifest names its history](../history-ids.md). `ManifestsTest` has the test.

@@ -24,3 +24,5 @@ Whether the tables are newer than their record is still judged by the ceiling be
 **Test.** `FirstEpochsTest.clustersThatGoOnFromOnePlainCopyStartAtOtherEpochs` and `aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs`.
 
 **Expected to fail**, for what is left: `RestoredNumbersTest.expectedFailureOfTheEpochsOfTwoClustersFromOnePlainCopyWhoseDrawsMeet`.
+
+**Since then,** tokens and saved views [name their history](../history-ids.md), and that expected failure is a test of the right value. The draw still keeps bare positions apart.
