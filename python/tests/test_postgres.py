@@ -266,6 +266,30 @@ def test_asyncpg_repeats_a_batch_whose_table_was_altered_and_doubles_nothing(clu
     assert connection.execute(f"SELECT id, volts FROM {table} ORDER BY id").fetchall() == [(n, 0.1) for n in range(20)]
 
 
+def test_every_type_survives_a_binary_copy(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} ({', '.join(f'c{n} {kind}' for n, kind in enumerate(VALUES))})")
+    rows = [tuple(VALUES.values()), (None,) * len(VALUES)]
+    types = [column.type_code for column in connection.execute(f"FROM {table}").description]
+
+    def copied_out():
+        with connection.cursor().copy(f"COPY (FROM {table} ORDER BY c1) TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(types)
+            return list(copy.rows())
+
+    async def copy_in() -> None:
+        writer = await asyncpg.connect(url_of(cluster))
+        with pytest.raises(asyncpg.DataError, match="Row 2, column c5"):
+            await writer.copy_records_to_table(table, records=[[Decimal(1)], [Decimal("1e-11")]], columns=["c5"])
+        await writer.copy_records_to_table(table, records=rows)
+        await writer.close()
+
+    assert copied_out() == []
+    asyncio.run(copy_in())
+
+    assert connection.execute(f"FROM {table} ORDER BY c1").fetchall() == rows
+    assert copied_out() == rows
+
+
 def await_an_insert(connection, table):
     deadline = time.monotonic() + 60
     while not connection.execute("FROM system.queries WHERE starts_with(sql, %s)", [f"INSERT INTO {table}"]).fetchall():

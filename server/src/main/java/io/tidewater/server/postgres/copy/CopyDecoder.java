@@ -23,18 +23,15 @@ import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /**
- * Collects the rows of one COPY into one batch, from bytes that may be cut anywhere. As in PostgreSQL, a quote may
+ * Reads COPY's text and CSV formats. As in PostgreSQL, a quote may
  * begin anywhere in a CSV field, and a line that holds only {@code \.} ends the rows.
  */
-public final class CopyDecoder {
+final class CopyDecoder extends CopyRows {
     private static final byte[] END_MARK = {'\\', '.'};
     private static final Pattern BARE_UUID = Pattern.compile("^(\\w{8})(\\w{4})(\\w{4})(\\w{4})(\\w{12})$");
 
     private final CopyFormat format;
     private final byte[] nullBytes;
-    private final RowAssembler rows;
-    private final LongConsumer memory;
-    private final List<ColumnBuilder> columns;
 
     /** The current field as it was sent. */
     private byte[] field = new byte[256];
@@ -53,45 +50,27 @@ public final class CopyDecoder {
     private boolean inHeader;
     private boolean ended;
 
-    private long columnBytes;
-
-    /** No names means all the columns. Before it grows, {@code memory} is told what it will take in all, and may throw. */
-    public CopyDecoder(Schema schema, List<String> names, CopyFormat format, LongConsumer memory) {
-        this.memory = memory;
+    CopyDecoder(Schema schema, List<String> names, CopyFormat format, LongConsumer memory) {
+        super(schema, names, memory);
         this.format = format;
         nullBytes = format.nullText().getBytes(UTF_8);
-        List<Column> named = names.isEmpty()
-                ? schema.columns()
-                : new RowAssembler(schema)
-                        .columns(names).stream().map(ColumnBuilder::column).toList();
-        // The table's other columns would count toward the size of the write.
-        List<Column> filled =
-                schema.columns().stream().filter(Set.copyOf(named)::contains).toList();
-        rows = new RowAssembler(new Schema(schema.version(), filled, schema.lastFieldId()), bytes -> {
-            columnBytes = bytes;
-            tellMemory(field.length, characters.length);
-        });
-        columns = rows.columns(named.stream().map(Column::name).toList());
         inHeader = format.header() != CopyFormat.Header.NONE;
     }
 
-    public int columnCount() {
-        return columns.size();
-    }
-
-    public void add(ByteBuffer data) {
-        try {
-            while (data.hasRemaining()) {
-                add(data.get());
-            }
-            rows.requireRoom(0);
-        } catch (TidewaterException e) {
-            throw e.code() == ErrorCode.TOO_LARGE ? tooLarge() : e;
+    @Override
+    void read(ByteBuffer data) {
+        while (data.hasRemaining()) {
+            add(data.get());
         }
     }
 
-    /** The batch, unless there were no rows. */
-    public Optional<ColumnBatch> finish() {
+    @Override
+    long bufferBytes() {
+        return field.length + (long) Character.BYTES * characters.length;
+    }
+
+    @Override
+    void endData() {
         if (literal) {
             throw malformed(format.csv() ? "a quote is never closed" : "the data ends in a backslash");
         }
@@ -100,7 +79,6 @@ public final class CopyDecoder {
         }
         field = new byte[0];
         characters = new char[0];
-        return rows.rowCount() == 0 ? Optional.empty() : Optional.of(rows.finish());
     }
 
     private void add(byte next) {
@@ -139,12 +117,8 @@ public final class CopyDecoder {
         if (length >= ColumnBatch.MAX_WRITE_BYTES) {
             throw tooLarge();
         }
-        tellMemory(3L * length, characters.length);
+        tellMemory(3L * length + (long) Character.BYTES * characters.length);
         field = Arrays.copyOf(field, 2 * length);
-    }
-
-    private void tellMemory(long fieldBytes, long characterCount) {
-        memory.accept(columnBytes + fieldBytes + Character.BYTES * characterCount);
     }
 
     private void endLine() {
@@ -223,7 +197,7 @@ public final class CopyDecoder {
             length = format.csv() ? unquote() : unescape();
         }
         if (characters.length < length) {
-            tellMemory(field.length, length);
+            tellMemory(field.length + (long) Character.BYTES * length);
             characters = new char[length];
         }
         for (int index = 0; index < length; index++) {
@@ -273,16 +247,5 @@ public final class CopyDecoder {
             index = end > first ? end : index + 1;
         }
         return kept;
-    }
-
-    private RuntimeException malformed(String cause) {
-        return SqlState.BAD_COPY_FORMAT.error(
-                String.valueOf(rows.invalidRow(cause).getMessage()));
-    }
-
-    private RuntimeException tooLarge() {
-        return SqlState.LIMIT_EXCEEDED.error(
-                "A COPY is one atomic write of at most %d MiB, which these rows pass at row %,d; send them in parts, or use 'tidewater load'"
-                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20, rows.rowCount() + 1));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.server.postgres.copy;
 
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.Locale;
@@ -7,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 
 /** How one COPY spells its rows. */
-public record CopyFormat(boolean csv, char delimiter, char quote, String nullText, Header header) {
+public record CopyFormat(boolean binary, boolean csv, char delimiter, char quote, String nullText, Header header) {
+    /** The signature, no flags, and no extension. */
+    static final byte[] BINARY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+
     private static final Set<String> OPTIONS =
             Set.of("format", "delimiter", "null", "header", "quote", "escape", "encoding");
 
@@ -23,7 +28,9 @@ public record CopyFormat(boolean csv, char delimiter, char quote, String nullTex
         options.keySet().forEach(name -> require(OPTIONS.contains(name), "the option " + name));
         String format = options.getOrDefault("format", "text").toLowerCase(Locale.ROOT);
         boolean csv = format.equals("csv");
-        require(csv || format.equals("text"), "the format %s; use text or csv".formatted(format));
+        boolean binary = format.equals("binary");
+        require(csv || binary || format.equals("text"), "the format %s; use text, csv or binary".formatted(format));
+        require(!binary || options.size() == 1, "options beside the binary format");
         require(options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8"), "an encoding other than UTF8");
         require(csv || !(options.containsKey("quote") || options.containsKey("escape")), "quotes outside CSV");
         char delimiter = character(options, "delimiter", csv ? ',' : '\t');
@@ -38,7 +45,12 @@ public record CopyFormat(boolean csv, char delimiter, char quote, String nullTex
         require(
                 nullText.chars().noneMatch(c -> c == delimiter || c == '\n' || c == '\r' || (csv && c == quote)),
                 "a NULL that holds the delimiter, a quote or a line break");
-        return new CopyFormat(csv, delimiter, quote, nullText, header(options.getOrDefault("header", "false")));
+        return new CopyFormat(binary, csv, delimiter, quote, nullText, header(options.getOrDefault("header", "false")));
+    }
+
+    /** Writes the header if it is due. */
+    public static ByteBuf withBinaryHeader(ByteBuf out, boolean isDue) {
+        return isDue ? out.writeBytes(BINARY_HEADER) : out;
     }
 
     private static Header header(String text) {

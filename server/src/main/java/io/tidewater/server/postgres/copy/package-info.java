@@ -1,2 +1,2 @@
-/** Rows in COPY's text and CSV formats. */
+/** Rows in COPY's text, CSV and binary formats. */
 package io.tidewater.server.postgres.copy;

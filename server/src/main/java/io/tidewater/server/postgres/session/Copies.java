@@ -1,11 +1,12 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.server.postgres.copy.CopyDecoder;
+import io.tidewater.server.postgres.copy.CopyRows;
 import io.tidewater.server.postgres.copy.CopyEncoder;
 import io.tidewater.server.postgres.copy.CopyFormat;
 import io.tidewater.server.postgres.statement.Statement;
@@ -42,7 +43,7 @@ final class Copies {
         TableDefinition table = session.backend().tableToWrite(copy.table());
         try (Allowance held = memory.another()) {
             Optional<ColumnBatch> batch =
-                    collect(new CopyDecoder(table.schema(), copy.columns(), format, held::resize), deadline);
+                    collect(CopyRows.of(table.schema(), copy.columns(), format, held::resize), format, deadline);
             batch.ifPresent(whole -> {
                 // The decoder is gone, and a block needs its room.
                 held.resize(whole.sizeBytes());
@@ -53,19 +54,11 @@ final class Copies {
     }
 
     long send(Statement.CopyOut copy, Portal portal) {
-        CopyEncoder encoder = new CopyEncoder(CopyFormat.of(copy.options()));
+        CopyFormat format = CopyFormat.of(copy.options());
         Rows rows = session.backend().read(copy.query(), portal.prepared.declaredOids, portal.parameters);
         try {
-            begin('H', rows.columns().size());
-            if (encoder.hasHeader()) {
-                out.send('d', body -> encoder.writeHeader(rows.columns(), body));
-            }
-            List<PostgresType> types =
-                    rows.columns().stream().map(PostgresType::of).toList();
-            long count = 0;
-            for (; rows.advance(); count++) {
-                rows.send(out, 'd', body -> encoder.write(types, rows.vectors(), rows.row(), body));
-            }
+            begin('H', format, rows.columns().size());
+            long count = format.binary() ? sendBinary(rows) : sendText(rows, new CopyEncoder(format));
             out.send('c');
             return count;
         } finally {
@@ -73,8 +66,33 @@ final class Copies {
         }
     }
 
-    private Optional<ColumnBatch> collect(CopyDecoder rows, Deadline deadline) throws IOException {
-        begin('G', rows.columnCount());
+    private long sendText(Rows rows, CopyEncoder encoder) {
+        if (encoder.hasHeader()) {
+            out.send('d', body -> encoder.writeHeader(rows.columns(), body));
+        }
+        List<PostgresType> types = rows.columns().stream().map(PostgresType::of).toList();
+        long count = 0;
+        for (; rows.advance(); count++) {
+            rows.send(out, 'd', body -> encoder.write(types, rows.vectors(), rows.row(), body));
+        }
+        return count;
+    }
+
+    /** A row is laid out as a DataRow is. Drivers count on the header sharing a message with what follows it, as in PostgreSQL. */
+    private long sendBinary(Rows rows) {
+        RowEncoder encoder = new RowEncoder(rows.columns(), List.of(true), true);
+        long count = 0;
+        for (; rows.advance(); count++) {
+            boolean isFirst = count == 0;
+            rows.send(out, 'd', body -> encoder.write(rows.vectors(), rows.row(), CopyFormat.withBinaryHeader(body, isFirst)));
+        }
+        boolean isEmpty = count == 0;
+        out.send('d', body -> CopyFormat.withBinaryHeader(body, isEmpty).writeShort(-1));
+        return count;
+    }
+
+    private Optional<ColumnBatch> collect(CopyRows rows, CopyFormat format, Deadline deadline) throws IOException {
+        begin('G', format, rows.columnCount());
         out.flush();
         try {
             while (true) {
@@ -112,7 +130,13 @@ final class Copies {
         }
     }
 
-    private void begin(char type, int columnCount) {
-        out.send(type, body -> body.writeByte(0).writeShort(columnCount).writeZero(2 * columnCount));
+    private void begin(char type, CopyFormat format, int columnCount) {
+        int code = format.binary() ? 1 : 0;
+        out.send(type, body -> {
+            body.writeByte(code).writeShort(columnCount);
+            for (int column = 0; column < columnCount; column++) {
+                body.writeShort(code);
+            }
+        });
     }
 }

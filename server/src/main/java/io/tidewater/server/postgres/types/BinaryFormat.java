@@ -63,7 +63,7 @@ public final class BinaryFormat {
     }
 
     /** Reads a value as a class that the SQL service takes for a parameter. */
-    static Object read(PostgresType type, ByteBuffer in) {
+    public static Object read(PostgresType type, ByteBuffer in) {
         try {
             Object value = switch (type) {
                 case BOOL -> in.get() != 0;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.server.postgres.types.RowEncoder;
+import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.batch.BatchBuilder;
@@ -78,6 +80,39 @@ class CopyFormatTest {
         assertThatThrownBy(() -> texts(Map.of(), "\\377\n")).hasMessageContaining("UTF-8");
         assertThatThrownBy(() -> texts(Map.of("header", "match"), "other\n")).hasMessageContaining("header");
         assertThatThrownBy(() -> texts(Map.of("on_error", "ignore"), "")).hasMessageContaining("on_error");
+    }
+
+    @Test
+    void binaryRowsAreReadHoweverTheyAreCutAndNeverInPart() {
+        CopyFormat format = CopyFormat.of(Map.of("format", "binary"));
+        ColumnBatch batch = randomRows(new Random(1));
+        ColumnVector[] vectors =
+                IntStream.range(0, COLUMNS.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
+        RowEncoder encoder = new RowEncoder(
+                COLUMNS.stream().map(column -> ResultColumn.of("", column.type())).toList(), List.of(true), true);
+        ByteBuf data = CopyFormat.withBinaryHeader(Unpooled.buffer(), true);
+        IntStream.range(0, batch.rowCount()).forEach(row -> encoder.write(vectors, row, data));
+        int rowsEnd = data.writerIndex();
+        data.writeShort(-1).writeByte(0);
+        IntFunction<ColumnBatch> readUpTo = end -> {
+            CopyRows decoder = CopyRows.of(new Schema(1, COLUMNS, 6), List.of(), format, _ -> {});
+            for (int start = 0; start < end; start += 3) {
+                decoder.add(data.nioBuffer(start, Math.min(3, end - start)));
+            }
+            return decoder.finish().orElseThrow();
+        };
+
+        for (int end : List.of(rowsEnd, rowsEnd + 2)) {
+            assertThat(readUpTo.apply(end).bytes().mismatch(batch.bytes())).isEqualTo(-1);
+        }
+        for (int end : List.of(0, rowsEnd - 12, rowsEnd - 8, rowsEnd - 1, rowsEnd + 1)) {
+            assertThatThrownBy(() -> readUpTo.apply(end)).hasMessageContaining("cut short");
+        }
+        assertThatThrownBy(() -> readUpTo.apply(rowsEnd + 3)).hasMessageContaining("more follows");
+        data.setInt(rowsEnd - 12, 4);
+        assertThatThrownBy(() -> readUpTo.apply(rowsEnd)).hasMessageContaining("Row 50, column t");
+        data.setByte(12, 1);
+        assertThatThrownBy(() -> readUpTo.apply(rowsEnd)).hasMessageContaining("header");
     }
 
     private static List<Object> texts(Map<String, String> options, String data) {

@@ -1,0 +1,146 @@
+package io.tidewater.server.postgres.copy;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.postgres.types.BinaryFormat;
+import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.PostgresException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Reads COPY's binary format: a header, then for each row a 16-bit count of fields, and for each field a 32-bit length and its bytes.
+ * A count of -1 ends the rows, and a length of -1 is NULL. The data names no types, so each value must have its column's.
+ */
+final class BinaryCopyDecoder extends CopyRows {
+    private enum Part {
+        HEADER,
+        HEADER_EXTENSION,
+        FIELD_COUNT,
+        LENGTH,
+        VALUE,
+        END
+    }
+
+    private final List<PostgresType> types;
+
+    /** It collects the part that is being read, and its limit is that part's size. */
+    private ByteBuffer buffer = ByteBuffer.allocate(256).limit(CopyFormat.BINARY_HEADER.length);
+
+    private Part part = Part.HEADER;
+    private int fieldIndex;
+
+    BinaryCopyDecoder(Schema schema, List<String> names, LongConsumer memory) {
+        super(schema, names, memory);
+        types = columns.stream()
+                .map(column -> PostgresType.of(ResultColumn.of("", column.column().type())))
+                .toList();
+    }
+
+    @Override
+    void read(ByteBuffer data) {
+        while (true) {
+            int count = Math.min(data.remaining(), buffer.remaining());
+            buffer.put(buffer.position(), data, data.position(), count).position(buffer.position() + count);
+            data.position(data.position() + count);
+            if (buffer.hasRemaining()) {
+                return;
+            }
+            take(buffer.flip());
+        }
+    }
+
+    /** As in PostgreSQL, the last count may be left out, which pgx does. */
+    @Override
+    void endData() {
+        if (buffer.position() > 0 || (part != Part.END && part != Part.FIELD_COUNT)) {
+            throw malformed("the binary data is cut short");
+        }
+        buffer = ByteBuffer.allocate(0);
+    }
+
+    @Override
+    long bufferBytes() {
+        return buffer.capacity();
+    }
+
+    private void take(ByteBuffer whole) {
+        switch (part) {
+            case HEADER -> takeHeader(whole);
+            case HEADER_EXTENSION -> expect(Part.FIELD_COUNT, Short.BYTES);
+            case FIELD_COUNT -> {
+                int count = whole.getShort();
+                if (count == -1) {
+                    expect(Part.END, 1);
+                } else if (count == columns.size()) {
+                    expect(Part.LENGTH, Integer.BYTES);
+                } else {
+                    throw malformed("it has %d fields for %d columns".formatted(count, columns.size()));
+                }
+            }
+            case LENGTH -> {
+                int length = whole.getInt();
+                if (length == -1) {
+                    columns.get(fieldIndex).addNull();
+                    endField();
+                } else {
+                    expect(Part.VALUE, length);
+                }
+            }
+            case VALUE -> {
+                addValue(columns.get(fieldIndex), types.get(fieldIndex), whole);
+                endField();
+            }
+            case END -> throw malformed("more follows the mark that ends the rows");
+        }
+    }
+
+    /** After the signature come 16 flags that a reader must understand, 16 that it may ignore, and the extension's length. */
+    private void takeHeader(ByteBuffer header) {
+        int fixedBytes = header.limit() - Short.BYTES - Integer.BYTES;
+        if (!header.slice(0, fixedBytes).equals(ByteBuffer.wrap(CopyFormat.BINARY_HEADER, 0, fixedBytes))) {
+            throw malformed("the data does not begin with the header of a binary COPY");
+        }
+        expect(Part.HEADER_EXTENSION, header.getInt(fixedBytes + Short.BYTES));
+    }
+
+    private void addValue(ColumnBuilder column, PostgresType type, ByteBuffer bytes) {
+        try {
+            column.add(BinaryFormat.read(type, bytes));
+        } catch (IllegalArgumentException | PostgresException _) {
+            throw rows.invalidValue(
+                    column,
+                    "the value is no binary %s that fits in %s"
+                            .formatted(type.displayName(), column.column().type()));
+        }
+    }
+
+    private void endField() {
+        fieldIndex = (fieldIndex + 1) % columns.size();
+        if (fieldIndex == 0) {
+            rows.endRow();
+            expect(Part.FIELD_COUNT, Short.BYTES);
+        } else {
+            expect(Part.LENGTH, Integer.BYTES);
+        }
+    }
+
+    private void expect(Part next, int sizeBytes) {
+        if (sizeBytes < 0) {
+            throw malformed("a length is negative");
+        }
+        if (sizeBytes > ColumnBatch.MAX_WRITE_BYTES) {
+            throw tooLarge();
+        }
+        if (sizeBytes > buffer.capacity()) {
+            // A text is decoded into characters, and then into a string.
+            tellMemory(4L * sizeBytes);
+            buffer = ByteBuffer.allocate(sizeBytes);
+        }
+        buffer.clear().limit(sizeBytes);
+        part = next;
+    }
+}
