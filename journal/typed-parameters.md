@@ -29,6 +29,9 @@ A list's cast now applies to each element, if their types differ. Without a cast
 
 A UUID or a time that meets a TEXT column is no longer text. `id = $1` then casts the column, so such a program must pass a string. New clients need new nodes for these parameters.
 
+A decimal without places still acts as its literal, a whole number, where the planner writes it into the text. A cast would take such keys off the quick path of INSERT, and triple the text of a list of them.
+A first version gave a NULL among decimals the type of a bare DECIMAL, which gave its neighbours three places; the Python test found that.
+
 Strings are still inferred. Deleting that needs a rule for pgJDBC, which sends its times untyped.
 
 **Tests.** `TypedParametersTest`, which also counts the reads that mirrors and trips answer; `DifferentialSqlTest`, now with typed literals for the Java client; `test_values.py::test_a_parameter_has_the_type_of_its_class`.

@@ -163,7 +163,7 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
         (-0.0, "DOUBLE", "-0.0"),
         (numpy.float64(0.1) + 0.2, "DOUBLE", "0.30000000000000004"),
         (decimal.Decimal("1.50"), "DECIMAL(3,2)", "1.50"),
-        (decimal.Decimal("1E+2"), "DECIMAL(3,0)", "100"),
+        (decimal.Decimal("1.00005"), "DECIMAL(6,5)", "1.00005"),
         (datetime.date(2027, 1, 5), "DATE", "2027-01-05"),
         (numpy.datetime64("2027-01-05"), "DATE", "2027-01-05"),
         (datetime.time(9, 30), "TIME", "09:30:00"),

@@ -54,7 +54,7 @@ final class JsonParameters {
         if (!list.isArray() && !list.isNull()) {
             throw new IllegalArgumentException("a value of type %s must be an array".formatted(name));
         }
-        return list.isNull() ? new Cast(null, type.sql() + "[]") : elements(list, type::read);
+        return list.isNull() ? new Cast(null, type.ofNull() + "[]") : elements(list, type::read);
     }
 
     private static List<@Nullable Object> elements(JsonNode array, Function<JsonNode, @Nullable Object> reader) {
@@ -103,7 +103,7 @@ final class JsonParameters {
 
         Object read(JsonNode value) {
             if (value.isNull()) {
-                return new Cast(null, sql);
+                return new Cast(null, ofNull());
             }
             String text = textOf(value);
             if (stored == null) {
@@ -116,6 +116,11 @@ final class JsonParameters {
                 case TEXT, BIGINT, DECIMAL -> new Cast(parsed, sql);
                 default -> parsed;
             };
+        }
+
+        /** A bare DECIMAL has three places, to which the values beside the NULL could be changed. */
+        String ofNull() {
+            return sql.equals("DECIMAL") ? "DECIMAL(1,0)" : sql;
         }
 
         private String textOf(JsonNode value) {
