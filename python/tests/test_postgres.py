@@ -223,6 +223,18 @@ def test_sqlalchemy_reflects_a_table_and_pandas_reads_it(cluster, connection, ta
     assert pandas.read_sql_table(table, engine).values.tolist() == [[1, 2.5, dt.datetime(2027, 1, 5)]]
 
 
+def test_pandas_creates_fills_and_replaces_a_table(cluster, connection, table):
+    engine = sqlalchemy.create_engine(url_of(cluster).replace(":", "+psycopg:", 1), poolclass=sqlalchemy.NullPool)
+    frame = pandas.DataFrame({"id": [1, 2], "kwh": [0.1, None], "ts": pandas.to_datetime(["2027-01-05"] * 2)})
+
+    frame.to_sql(table, engine, index=False)
+    frame.tail(1).to_sql(table, engine, index=False, if_exists="append")
+    assert connection.execute(f"SELECT id, kwh FROM {table} ORDER BY id").fetchall() == [(1, 0.1), (2, None), (2, None)]
+
+    frame[["id"]].to_sql(table, engine, index=False, if_exists="replace")
+    assert connection.execute(f"FROM {table} ORDER BY id").fetchall() == [(1,), (2,)]
+
+
 def test_an_asyncpg_pool_takes_arrays(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table} (id BIGINT)")
     connection.execute(f"INSERT INTO {table} VALUES (1), (2), (3)")
@@ -283,7 +295,8 @@ def test_every_type_survives_a_binary_copy(cluster, connection, table):
         await writer.copy_records_to_table(table, records=rows)
         await writer.close()
 
-    assert copied_out() == []
+    with connection.cursor().copy(f"COPY {table} TO STDOUT BINARY") as empty:
+        assert [bytes(message) for message in empty] == [b"PGCOPY\n\xff\r\n" + bytes(9) + b"\xff\xff"]
     asyncio.run(copy_in())
 
     assert connection.execute(f"FROM {table} ORDER BY c1").fetchall() == rows

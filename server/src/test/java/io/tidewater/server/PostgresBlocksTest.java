@@ -197,6 +197,28 @@ class PostgresBlocksTest extends PostgresFixture {
     }
 
     @Test
+    void aBlockMayBeginWithADefinitionWhichARollbackOwnsUpTo() throws SQLException {
+        connection.setAutoCommit(false);
+        run("SELECT count(*) FROM pg_catalog.pg_class");
+        run("CREATE TABLE made (n INTEGER)");
+        run("INSERT INTO made VALUES (1)");
+        assertThat((Throwable) failure(connection::rollback)).hasMessageContaining("CREATE TABLE took effect");
+        assertThat(run(other, "SELECT count(*) FROM made")).containsExactly("0");
+
+        run("ALTER TABLE made ADD COLUMN b TEXT");
+        PSQLException second = failure(() -> run("DROP TABLE made"));
+        assertThat(second.getSQLState()).isEqualTo("25001");
+        assertThat(second.getMessage()).contains("ALTER TABLE took effect");
+        assertThat(stateOf(connection::rollback)).isEqualTo("2D000");
+
+        for (String first : List.of("SAVEPOINT s", "FROM made", "INSERT INTO made VALUES (2, '')")) {
+            run(first);
+            assertThat(stateOf(() -> run("DROP TABLE made"))).as(first).isEqualTo("25001");
+            connection.rollback();
+        }
+    }
+
+    @Test
     void aCursorEndsWithItsSavepoint() throws SQLException {
         run("BEGIN; DECLARE kept CURSOR FOR SELECT 1; SAVEPOINT s");
         run("DECLARE gone CURSOR WITH HOLD FOR SELECT 2; ROLLBACK TO s");

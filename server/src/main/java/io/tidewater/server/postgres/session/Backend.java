@@ -191,9 +191,10 @@ final class Backend {
         if (inserts && (session.block() != null || session.implicit().isOpen())) {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
-        if (writes && (session.block() != null || session.holdsRows())) {
+        Block block = session.block();
+        if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
             throw SqlState.ACTIVE_TRANSACTION.error(
-                    "%s cannot run inside a transaction, since it cannot be rolled back; turn autocommit on, and send it apart from INSERTs"
+                    "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
         List<Token> at = session.variables().at();
@@ -209,7 +210,7 @@ final class Backend {
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
             } else if (writes && !inserts) {
-                session.noteChange();
+                session.noteDefinition(result.command());
             }
             return inserts ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
         } catch (TidewaterException e) {

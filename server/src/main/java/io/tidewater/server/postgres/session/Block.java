@@ -43,6 +43,9 @@ final class Block {
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
 
+    /** The commands, such as CREATE TABLE, that have taken effect, and that no rollback undoes. */
+    private final List<String> definitions = new ArrayList<>();
+
     private boolean hasCut;
     private boolean hasRead;
     private boolean hasQueried;
@@ -107,6 +110,32 @@ final class Block {
                 .error(
                         "A table was created after this block's first read, or could not be reached then; start a new block")
                 .withDetail(String.valueOf(cause.getMessage()));
+    }
+
+    /**
+     * A definition takes effect at once, so it may only open a block's work, as when a tool makes a table and then fills it. Reads of the
+     * catalog may come before it. A DROP may be followed by the CREATE that replaces its table.
+     */
+    boolean mayDefine(String keyword) {
+        boolean replaces =
+                keyword.equals("create") && definitions.size() == 1 && definitions.getFirst().startsWith("DROP");
+        return !keyword.equals("purge")
+                && (definitions.isEmpty() || replaces)
+                && !hasRead
+                && held == null
+                && savepoints.isEmpty();
+    }
+
+    void noteDefinition(String command) {
+        definitions.add(command);
+    }
+
+    /** A sentence about what a rollback leaves, if it leaves anything. */
+    Optional<String> whatStays() {
+        return definitions.isEmpty()
+                ? Optional.empty()
+                : Optional.of("This block's %s took effect at once, and is not undone."
+                        .formatted(String.join(" and ", definitions)));
     }
 
     Optional<HeldRows> held() {

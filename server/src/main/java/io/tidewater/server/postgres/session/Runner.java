@@ -199,7 +199,7 @@ public final class Runner {
     private String perform(Portal portal) throws IOException {
         Statement statement = portal.prepared.statement;
         return switch (statement) {
-            case Statement.Change change -> backend.change(change, portal.prepared.declaredOids, portal.parameters);
+            case Statement.Change change -> change(change, portal);
             case Statement.CopyIn copy -> "COPY " + copies.receive(copy);
             case Statement.CopyOut copy -> "COPY " + copies.send(copy, portal);
             case Statement.Assign assign -> {
@@ -228,6 +228,15 @@ public final class Runner {
             }
             default -> steerBlock(statement);
         };
+    }
+
+    private String change(Statement.Change change, Portal portal) {
+        String tag = backend.change(change, portal.prepared.declaredOids, portal.parameters);
+        Block block = session.block();
+        if (block != null && !change.keyword().equals("insert")) {
+            block.whatStays().map(SqlState.ACTIVE_TRANSACTION::error).ifPresent(out::warning);
+        }
+        return tag;
     }
 
     private String steerBlock(Statement statement) {

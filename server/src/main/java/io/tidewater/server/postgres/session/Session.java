@@ -156,12 +156,11 @@ public final class Session implements AutoCloseable {
 
     /** Fails the block, if there is one, and says what to tell the client. */
     public PostgresException fail(RuntimeException failure) {
+        PostgresException error = errorOf(failure);
         if (block != null) {
             block.failed = true;
+            error = withWhatStays(error, block);
         }
-        PostgresException error = failure instanceof PostgresException known
-                ? known
-                : Errors.of(TidewaterException.from(failure).problem());
         if (rollBackImplicit()) {
             error = error.withDetail("The rows that were inserted since the last Sync are rolled back.");
         }
@@ -268,6 +267,13 @@ public final class Session implements AutoCloseable {
         changedSinceCommit = true;
     }
 
+    void noteDefinition(String command) {
+        noteChange();
+        if (block != null) {
+            block.noteDefinition(command);
+        }
+    }
+
     void requireWritable(String command) {
         if (inForce().isReadOnly()) {
             throw SqlState.READ_ONLY_TRANSACTION.error(command + " cannot run in a read-only transaction");
@@ -322,7 +328,17 @@ public final class Session implements AutoCloseable {
     boolean end(boolean commit) {
         boolean committed = commit && (block == null || !block.failed);
         if (block != null) {
-            leave(block, committed);
+            Block ending = block;
+            try {
+                leave(ending, committed);
+            } catch (TidewaterException e) {
+                throw ending.whatStays().isEmpty() ? e : withWhatStays(errorOf(e), ending);
+            }
+            if (!committed && ending.whatStays().isPresent()) {
+                throw withWhatStays(
+                        SqlState.INVALID_TRANSACTION_END.error("The block has ended, but a definition cannot be rolled back"),
+                        ending);
+            }
         } else if (commit) {
             sync();
             closeCursors(true);
@@ -390,6 +406,16 @@ public final class Session implements AutoCloseable {
         try (HeldRows rows = implicit.takeRows()) {
             return rows != null;
         }
+    }
+
+    private static PostgresException errorOf(RuntimeException failure) {
+        return failure instanceof PostgresException known
+                ? known
+                : Errors.of(TidewaterException.from(failure).problem());
+    }
+
+    private static PostgresException withWhatStays(PostgresException error, Block block) {
+        return block.whatStays().map(error.notToBeRepeated()::withDetail).orElse(error);
     }
 
     private long weightWith(Variables current) {
