@@ -36,7 +36,8 @@ final class BinaryCopyDecoder extends CopyRows {
     BinaryCopyDecoder(Schema schema, List<String> names, LongConsumer memory) {
         super(schema, names, memory);
         types = columns.stream()
-                .map(column -> PostgresType.of(ResultColumn.of("", column.column().type())))
+                .map(column ->
+                        PostgresType.of(ResultColumn.of("", column.column().type())))
                 .toList();
     }
 

@@ -2,23 +2,16 @@ package io.tidewater.server.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.server.format.RowAssembler;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.TextFormat;
 import io.tidewater.server.postgres.wire.Message;
-import io.tidewater.server.postgres.wire.SqlState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 

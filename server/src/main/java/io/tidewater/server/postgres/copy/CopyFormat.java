@@ -1,9 +1,9 @@
 package io.tidewater.server.postgres.copy;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.wire.SqlState;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;

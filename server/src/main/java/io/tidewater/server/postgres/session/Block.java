@@ -117,8 +117,9 @@ final class Block {
      * catalog may come before it. A DROP may be followed by the CREATE that replaces its table.
      */
     boolean mayDefine(String keyword) {
-        boolean replaces =
-                keyword.equals("create") && definitions.size() == 1 && definitions.getFirst().startsWith("DROP");
+        boolean replaces = keyword.equals("create")
+                && definitions.size() == 1
+                && definitions.getFirst().startsWith("DROP");
         return !keyword.equals("purge")
                 && (definitions.isEmpty() || replaces)
                 && !hasRead

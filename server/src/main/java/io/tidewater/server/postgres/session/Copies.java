@@ -1,16 +1,16 @@
 package io.tidewater.server.postgres.session;
 
-import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.server.postgres.copy.CopyRows;
 import io.tidewater.server.postgres.copy.CopyEncoder;
 import io.tidewater.server.postgres.copy.CopyFormat;
+import io.tidewater.server.postgres.copy.CopyRows;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.MessageReader;
@@ -84,7 +84,10 @@ final class Copies {
         long count = 0;
         for (; rows.advance(); count++) {
             boolean isFirst = count == 0;
-            rows.send(out, 'd', body -> encoder.write(rows.vectors(), rows.row(), CopyFormat.withBinaryHeader(body, isFirst)));
+            rows.send(
+                    out,
+                    'd',
+                    body -> encoder.write(rows.vectors(), rows.row(), CopyFormat.withBinaryHeader(body, isFirst)));
         }
         boolean isEmpty = count == 0;
         out.send('d', body -> CopyFormat.withBinaryHeader(body, isEmpty).writeShort(-1));

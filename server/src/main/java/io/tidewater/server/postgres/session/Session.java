@@ -336,7 +336,8 @@ public final class Session implements AutoCloseable {
             }
             if (!committed && ending.whatStays().isPresent()) {
                 throw withWhatStays(
-                        SqlState.INVALID_TRANSACTION_END.error("The block has ended, but a definition cannot be rolled back"),
+                        SqlState.INVALID_TRANSACTION_END.error(
+                                "The block has ended, but a definition cannot be rolled back"),
                         ending);
             }
         } else if (commit) {

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.server.postgres.types.RowEncoder;
-import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.core.batch.BatchBuilder;
@@ -16,10 +14,12 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.RowEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,7 +89,11 @@ class CopyFormatTest {
         ColumnVector[] vectors =
                 IntStream.range(0, COLUMNS.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
         RowEncoder encoder = new RowEncoder(
-                COLUMNS.stream().map(column -> ResultColumn.of("", column.type())).toList(), List.of(true), true);
+                COLUMNS.stream()
+                        .map(column -> ResultColumn.of("", column.type()))
+                        .toList(),
+                List.of(true),
+                true);
         ByteBuf data = CopyFormat.withBinaryHeader(Unpooled.buffer(), true);
         IntStream.range(0, batch.rowCount()).forEach(row -> encoder.write(vectors, row, data));
         int rowsEnd = data.writerIndex();
