@@ -51,14 +51,16 @@ final class Stack implements AutoCloseable {
     private final Path directory;
     private final int port;
     private final List<String> workerOptions;
+    private final String workerSettings;
     private final HttpClient http = HttpClient.newHttpClient();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
     private final Thread reaper = new Thread(this::killAll);
 
     /** @param workerOptions for their JVMs */
-    Stack(Path directory, List<String> workerOptions) throws Exception {
+    Stack(Path directory, List<String> workerOptions, String... workerSettings) throws Exception {
         this.directory = directory;
         this.workerOptions = workerOptions;
+        this.workerSettings = String.join("\n", workerSettings);
         port = Objects.requireNonNullElseGet(
                 Integer.getInteger("kafka.test.port"), () -> TestPorts.take(CLUSTER_PORTS + 4));
         cluster = LocalCluster.create(directory.resolve("tidewater"), Plan.of(3, port, Map.of("node.memory", "2GiB")));
@@ -90,7 +92,7 @@ final class Stack implements AutoCloseable {
     }
 
     void startBroker() throws IOException {
-        launch(BROKER, List.of("-XX:TieredStopAtLevel=1"), "kafka.Kafka");
+        launch(BROKER, List.of(), "kafka.Kafka");
     }
 
     /** There are two, named {@code worker0} and {@code worker1}. They notice a death in 4 s, and not in the usual minutes. */
@@ -105,7 +107,8 @@ final class Stack implements AutoCloseable {
                 "session.timeout.ms=4000",
                 "heartbeat.interval.ms=500",
                 "consumer.session.timeout.ms=4000",
-                "consumer.heartbeat.interval.ms=500");
+                "consumer.heartbeat.interval.ms=500",
+ workerSettings);
         launch("worker" + number, workerOptions, "org.apache.kafka.connect.cli.ConnectDistributed");
     }
 
