@@ -10,8 +10,9 @@ dir=$(mktemp -d)
 
 finish() {
   (($? == 0)) || tail -n 20 "$dir"/*.log 2>/dev/null || true
-  jobs -p | xargs kill -9 2>/dev/null || true
-  "$root/bin/tidewater" down --dir "$dir/tidewater" >/dev/null 2>&1 || true
+  exec 2>/dev/null
+  jobs -p | xargs kill -9 || true
+  "$root/bin/tidewater" down --dir "$dir/tidewater" >/dev/null || true
   rm -rf "$dir"
 }
 trap finish EXIT

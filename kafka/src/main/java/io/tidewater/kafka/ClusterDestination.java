@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.kafka.common.config.ConfigException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,21 @@ final class ClusterDestination implements Destination {
     ClusterDestination(SinkConfig config) {
         // The task bounds its memory by pausing partitions. Blocked in the client, it would drop out of its group.
         client = config.client().bufferBytes(Long.MAX_VALUE).build();
+    }
+
+    /** @throws ConfigException if the cluster does not answer, or refuses the key */
+    static void tryConnecting(SinkConfig config, Duration limit) {
+        try (TidewaterClient client = config.client().timeout(limit).build()) {
+            client.table("any");
+        } catch (RuntimeException e) {
+            ErrorCode code = TidewaterException.from(e).code();
+            if (code != ErrorCode.NOT_FOUND && code != ErrorCode.FORBIDDEN) {
+                throw new ConfigException("%s: the cluster cannot be used. %s"
+                        .formatted(
+                                code == ErrorCode.UNAUTHENTICATED ? SinkConfig.KEY : SinkConfig.ADDRESSES,
+                                e.getMessage()));
+            }
+        }
     }
 
     @Override

@@ -32,7 +32,6 @@ final class Fields {
             case Map<?, ?> map -> {
                 Schema ofValues = schema == null ? null : schema.valueSchema();
                 for (Map.Entry<?, ?> field : map.entrySet()) {
-                    // String.valueOf alone is a call that the compiler cannot inline, and took a third of the sink's time.
                     String name = field.getKey() instanceof String text ? text : String.valueOf(field.getKey());
                     visitor.visit(name, ofValues, field.getValue());
                 }

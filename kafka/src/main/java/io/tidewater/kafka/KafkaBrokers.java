@@ -1,6 +1,7 @@
 package io.tidewater.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -9,17 +10,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +45,20 @@ final class KafkaBrokers implements Brokers {
         settings.putIfAbsent("request.timeout.ms", 10_000);
         settings.putIfAbsent("default.api.timeout.ms", settings.get("request.timeout.ms"));
         admin = Admin.create(settings);
+    }
+
+    /** @throws ConfigException if no broker answers */
+    static void tryConnecting(SinkConfig config, Duration limit) {
+        try (Admin admin = Admin.create(config.kafkaSettings())) {
+            plain(admin.describeCluster(new DescribeClusterOptions().timeoutMs((int) limit.toMillis()))
+                            .clusterId())
+                    .join();
+        } catch (KafkaException | CompletionException e) {
+            throw new ConfigException("%s: the brokers cannot be used. %s"
+                    .formatted(
+                            SinkConfig.BOOTSTRAP,
+                            requireNonNullElse(e.getCause(), e).getMessage()));
+        }
     }
 
     @Override

@@ -40,7 +40,6 @@ final class PartitionOffsets {
      * bookmark or Kafka has lost the records after it.
      *
      * @param log as it was after the bookmark was read
-     * @param fromEnd whether a partition with no past starts at the log's end
      */
     static PartitionOffsets resume(
             TopicPartition partition,
@@ -48,7 +47,7 @@ final class PartitionOffsets {
             @Nullable KafkaBookmark bookmark,
             Optional<OffsetAndMetadata> committed,
             Log log,
-            boolean fromEnd) {
+            SinkConfig config) {
         if (bookmark != null && !bookmark.topicId().equals(log.topicId())) {
             throw madeAgain(partition, bookmark.topicId(), log);
         }
@@ -59,6 +58,14 @@ final class PartitionOffsets {
         Optional<Long> chosen =
                 committed.filter(commit -> Checkpoint.of(commit).isEmpty()).map(OffsetAndMetadata::offset);
         long written = bookmark == null ? Checkpoint.NOTHING : bookmark.nextOffset();
+        if (earlier.filter(own -> own.written() > written && !own.key().equals(config.keyChecksum()))
+                .isPresent()) {
+            throw new ConnectException(
+                    "%s was written further under another key than this one can see. Use a key of the earlier principal, or its records would be written twice. If it is a restore that lost them, reset the connector's offsets"
+                            .formatted(partition));
+        }
+        boolean fromEnd =
+                config.consumerSetting("auto.offset.reset", "earliest").equals("latest");
         long origin = earlier.map(Checkpoint::origin)
                 .or(() -> chosen.filter(_ -> bookmark == null))
                 .orElse(fromEnd && bookmark == null ? log.end() : log.start());
@@ -69,7 +76,8 @@ final class PartitionOffsets {
             long lostFrom = next;
             next = chosen.filter(offset -> offset >= log.start()).orElseThrow(() -> lost(partition, lostFrom, log));
         }
-        var offsets = new PartitionOffsets(partition, new Checkpoint(tableId, log.topicId(), origin, written, next));
+        var offsets = new PartitionOffsets(
+                partition, new Checkpoint(tableId, log.topicId(), config.keyChecksum(), origin, written, next));
         offsets.onAnswer(offsets.ask(), log);
         return offsets;
     }

@@ -125,7 +125,7 @@ final class PartitionSink {
             }
             return;
         }
-        if (!isMapped && !record.topic().equals(partition.topic())) {
+        if (!isMapped && !partition.topic().equals(record.topic())) {
             throw new ConnectException(
                     "A transform has renamed the topic %s to %s, but a partition's table must be known before its records are read. Name it in %s"
                             .formatted(partition.topic(), record.topic(), SinkConfig.TABLES));
@@ -340,7 +340,7 @@ final class PartitionSink {
                 writer == null ? null : ownBookmark(writer),
                 opened.committed(),
                 opened.log(),
-                config.consumerSetting("auto.offset.reset", "earliest").equals("latest"));
+                config);
         run = new Run(
                 offsets,
                 writer == null ? null : new Outbox(writer, offsets, config),

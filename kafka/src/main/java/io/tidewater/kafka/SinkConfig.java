@@ -182,7 +182,12 @@ final class SinkConfig extends AbstractConfig {
     }
 
     String connectorChecksum() {
-        return UUID.nameUUIDFromBytes(other("name").getBytes(UTF_8)).toString().substring(0, 8);
+        return checksum(other("name"), 8);
+    }
+
+    /** Too short to give the key away. */
+    String keyChecksum() {
+        return checksum(other(KEY), 4);
     }
 
     String producerId(TopicPartition partition) {
@@ -215,6 +220,10 @@ final class SinkConfig extends AbstractConfig {
 
     Optional<TimeUnit> epochUnitOf(String field) {
         return Optional.ofNullable(epochFields.get(Identifiers.fold(field)));
+    }
+
+    private static String checksum(String text, int digits) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString().substring(0, digits);
     }
 
     private String other(String name) {

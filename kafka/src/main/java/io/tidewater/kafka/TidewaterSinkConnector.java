@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,8 @@ public final class TidewaterSinkConnector extends SinkConnector {
     static final String VERSION = Objects.requireNonNullElse(
             TidewaterSinkConnector.class.getPackage().getImplementationVersion(), "unpackaged");
 
+    private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
+
     private Map<String, String> settings = Map.of();
 
     @Override
@@ -29,14 +32,16 @@ public final class TidewaterSinkConnector extends SinkConnector {
         return SinkConfig.definition();
     }
 
-    /** Also checks what the settings mean together, so that Connect refuses them before it starts anything. */
+    /** Also tries the connections. A task waits out any outage, so it could never say that an address is wrong. */
     @Override
     public Config validate(Map<String, String> given) {
         Config checked = super.validate(given);
         List<ConfigValue> values = checked.configValues();
         if (values.stream().allMatch(value -> value.errorMessages().isEmpty())) {
             try {
-                var _ = new SinkConfig(given);
+                SinkConfig config = new SinkConfig(given);
+                ClusterDestination.tryConnecting(config, CONNECT_LIMIT);
+                KafkaBrokers.tryConnecting(config, CONNECT_LIMIT);
             } catch (ConfigException e) {
                 String message = String.valueOf(e.getMessage());
                 values.stream()

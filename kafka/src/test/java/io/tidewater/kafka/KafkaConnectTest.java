@@ -9,6 +9,7 @@ import io.tidewater.client.Query;
 import io.tidewater.client.Row;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.KafkaOffset;
 import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -212,6 +214,19 @@ class KafkaConnectTest {
         stack.connect("DELETE", "events", null);
     }
 
+    @Test
+    void aWrongKeyOrAddressIsRefusedWithTheSettings() {
+        Map.of(SinkConfig.KEY, "wrong", SinkConfig.CA_FILE, "missing.pem", SinkConfig.BOOTSTRAP, "no-port")
+                .forEach((name, value) -> assertThat(new TidewaterSinkConnector()
+                                .validate(stack.sinkSettings("any", sinkKey, Map.of(name, value)))
+                                .configValues())
+                        .flatMap(ConfigValue::errorMessages)
+                        .as(name)
+                        .singleElement()
+                        .asString()
+                        .contains("cannot be used"));
+    }
+
     /** Writes 5,000 records a second. Each has its partition and offset as its values. */
     private static final class Feed {
         private final AtomicLongArray sent = new AtomicLongArray(PARTITIONS);
@@ -280,11 +295,10 @@ class KafkaConnectTest {
                 .asText());
     }
 
-    private static List<Long> ids(String topic, long offset) throws IOException {
-        return client
-                .query(Query.of("SELECT id FROM " + topic + " ORDER BY id").after(token(topic, 0, offset)))
-                .toList()
-                .stream()
+    private static List<Long> ids(String topic, long offset) {
+        Token token = client.kafkaToken(topic, KafkaOffset.of(topic, 0, offset).withPrincipal("sink"))
+                .join();
+        return client.query(Query.of("SELECT id FROM " + topic + " ORDER BY id").after(token)).toList().stream()
                 .map(row -> row.getLong("id"))
                 .toList();
     }

@@ -7,7 +7,6 @@ import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -24,24 +23,43 @@ class SinkBenchmark {
 
     @Test
     void measure(@TempDir Path directory) throws Exception {
-        List<String> options = List.of(System.getProperty("worker.options", "-Xms1g").split(" ", -1));
+        List<String> options =
+                List.of(System.getProperty("worker.options", "-Xms1g").split(" ", -1));
         try (Stack stack = new Stack(directory, options, "offset.flush.interval.ms=100");
                 TidewaterClient client = stack.client(stack.adminKey());
                 Admin admin = stack.admin()) {
             fill(stack);
             for (int round = 0; round < 4; round++) {
                 String discarding = "discard" + round;
-                stack.connect("PUT", discarding + "/config",
+                stack.connect(
+                        "PUT",
+                        discarding + "/config",
                         Map.of("connector.class", DiscardingSink.class.getName(), "topics", "readings"));
                 double ceiling = rate(stack, admin, discarding);
 
                 String table = "t" + round;
-                client.query("CREATE TABLE " + table + " (meter_id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, feeder_id INTEGER, energy_wh BIGINT, voltage DOUBLE, status TEXT)");
-                stack.putSink(table, stack.adminKey(),
-                        Map.of("topics", "readings", SinkConfig.TABLES, ".*:" + table, SinkConfig.EPOCH_FIELDS, "ts:millis"));
+                client.query(
+                        "CREATE TABLE " + table
+                                + " (meter_id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, feeder_id INTEGER, energy_wh BIGINT, voltage DOUBLE, status TEXT)");
+                stack.putSink(
+                        table,
+                        stack.adminKey(),
+                        Map.of(
+                                "topics",
+                                "readings",
+                                SinkConfig.TABLES,
+                                ".*:" + table,
+                                SinkConfig.EPOCH_FIELDS,
+                                "ts:millis"));
                 double rate = rate(stack, admin, table);
-                assertThat(client.query("SELECT count(*) AS n FROM " + table).toList().getFirst().getLong("n")).isEqualTo(RECORDS);
-                System.out.printf("Round %d: %,.0f rows/s, and %,.0f discarded: %.2f times%n", round, rate, ceiling, ceiling / rate);
+                assertThat(client.query("SELECT count(*) AS n FROM " + table)
+                                .toList()
+                                .getFirst()
+                                .getLong("n"))
+                        .isEqualTo(RECORDS);
+                System.out.printf(
+                        "Round %d: %,.0f rows/s, and %,.0f discarded: %.2f times%n",
+                        round, rate, ceiling, ceiling / rate);
             }
         }
     }
@@ -50,8 +68,9 @@ class SinkBenchmark {
         stack.createTopic("readings", PARTITIONS);
         try (var producer = stack.producer(Map.of("batch.size", 262_144, "linger.ms", 50))) {
             for (long n = 0; n < RECORDS; n++) {
-                String json = "{\"meter_id\":" + n % 1_000_003 + ",\"ts\":" + (1_799_143_200_000L + n) + ",\"feeder_id\":" + n % 997
-                        + ",\"energy_wh\":" + n % 4_001 + ",\"voltage\":23" + n % 10 + ".5,\"status\":\"ok\"}";
+                String json = "{\"meter_id\":" + n % 1_000_003 + ",\"ts\":" + (1_799_143_200_000L + n)
+                        + ",\"feeder_id\":" + n % 997 + ",\"energy_wh\":" + n % 4_001 + ",\"voltage\":23" + n % 10
+                        + ".5,\"status\":\"ok\"}";
                 producer.send(new ProducerRecord<>("readings", (int) (n % PARTITIONS), null, json));
             }
         }
@@ -69,7 +88,8 @@ class SinkBenchmark {
     }
 
     private static long committed(Admin admin, String connector) {
-        return admin.listConsumerGroupOffsets("connect-" + connector)
+        return admin
+                .listConsumerGroupOffsets("connect-" + connector)
                 .partitionsToOffsetAndMetadata()
                 .toCompletionStage()
                 .toCompletableFuture()

@@ -310,6 +310,21 @@ class SinkTaskTest {
     }
 
     @Test
+    void aKeyOfAnotherPrincipalDoesNotWriteTheTopicAgain() {
+        topic.appendRows(5);
+        running().revoke();
+        FakeCluster ofFirstPrincipal = cluster;
+        cluster = new FakeCluster();
+        assertThatThrownBy(() -> settle(worker(Map.of(SinkConfig.KEY, "other"))))
+                .hasMessageContaining("earlier principal");
+
+        cluster = ofFirstPrincipal;
+        topic.appendRows(5);
+        settle(worker(Map.of(SinkConfig.KEY, "rotated")));
+        assertThat(cluster.ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
     void aRenamedTopicNeedsItsTableNamed() {
         topic.appendRows(1);
         FakeWorker unsure = worker(Map.of());

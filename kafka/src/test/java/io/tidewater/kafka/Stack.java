@@ -108,7 +108,7 @@ final class Stack implements AutoCloseable {
                 "heartbeat.interval.ms=500",
                 "consumer.session.timeout.ms=4000",
                 "consumer.heartbeat.interval.ms=500",
- workerSettings);
+                workerSettings);
         launch("worker" + number, workerOptions, "org.apache.kafka.connect.cli.ConnectDistributed");
     }
 
@@ -154,6 +154,10 @@ final class Stack implements AutoCloseable {
 
     /** A sink of the topic that has its name. */
     void putSink(String name, String key, Map<String, String> own) {
+        connect("PUT", name + "/config", sinkSettings(name, key, own));
+    }
+
+    Map<String, String> sinkSettings(String name, String key, Map<String, String> own) {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "connector.class",
                 TidewaterSinkConnector.class.getName(),
@@ -168,7 +172,7 @@ final class Stack implements AutoCloseable {
                 SinkConfig.CA_FILE,
                 cluster.plan().caFile().toString()));
         settings.putAll(own);
-        connect("PUT", name + "/config", settings);
+        return settings;
     }
 
     /** Calls Connect's API under {@code /connectors}, on any worker, until one accepts the call. */
