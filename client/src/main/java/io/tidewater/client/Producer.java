@@ -94,7 +94,7 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** Sends a batch as it is, under one sequence, after any rows added before. Its bytes must not change. */
+    /** Sends a batch whole, under one sequence, after any rows added before. Its bytes must not change. */
     public CompletableFuture<WriteAck> send(ColumnBatch batch) {
         return send(batch, "");
     }
@@ -103,12 +103,16 @@ public final class Producer implements AutoCloseable {
     public CompletableFuture<WriteAck> send(ColumnBatch batch, String bookmark) {
         WriteRequest.verifyBookmark(bookmark);
         BatchCheck.verify(batch, table.schema());
+        // The checksum must tell under which names the rows were written, so a program's own batch gets a stamp too.
+        ColumnBatch stamped = batch.hasStamp()
+                ? batch
+                : batch.unstamped().stamped(table.schema().version());
         session.memory().awaitRoom(options.deliveryTimeout());
         synchronized (this) {
             requireRunning();
             sendOpenBatch();
             CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
-            submit(batch, bookmark, acknowledged);
+            submit(stamped, bookmark, acknowledged);
             return acknowledged;
         }
     }

@@ -10,6 +10,7 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.StatusRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,6 +181,31 @@ class RetriesTest {
                     .ok();
             cluster.post(0, "/v1/sql", Map.of("sql", "FROM t", "at", covering)).error(400, "INVALID_TOKEN");
         }
+    }
+
+    @Test
+    void mirroredRowsNeverPassForARetryAfterColumnsSwapNames(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (a BIGINT, b BIGINT) WITH (partitions = 1)");
+        write("producer=http&sequence=0", "{\"a\":2,\"b\":3}");
+        for (String rename : List.of("a TO x", "b TO a", "x TO b")) {
+            cluster.sql(0, "ALTER TABLE t RENAME COLUMN " + rename);
+        }
+        try (TidewaterClient client = cluster.client().build();
+                Producer producer = client.table("t").producer("java")) {
+            producer.send(new BatchBuilder(client.table("t").schema().columns())
+                    .addRow(3L, 2L)
+                    .build());
+        }
+
+        Map.of("http", "unknown", "java", "not_written").forEach((producer, outcome) -> {
+            String query = "generation=1&sequence=0&producer=" + producer;
+            assertThat(write(query, "{\"a\":2,\"b\":3}").get("duplicate").asBoolean())
+                    .isTrue();
+            JsonNode refusal = settled(() -> cluster.write(0, "t", query, "{\"a\":3,\"b\":2}"))
+                    .error(409, "SEQUENCE_REUSED");
+            assertThat(refusal.get("outcome").asText()).isEqualTo(outcome);
+        });
     }
 
     private JsonNode status(Map<String, ?> request) {

@@ -71,7 +71,7 @@ public final class BatchBuilder {
     }
 
     public long sizeBytes() {
-        return sizeBytes(columns) + ColumnBatch.trailerBytes(schemaVersion);
+        return sizeBytes(columns) + trailerBytes();
     }
 
     /** Adds one value for each column, or fails with {@link ErrorCode#INVALID_ROW} and adds nothing. */
@@ -126,7 +126,7 @@ public final class BatchBuilder {
             kept.add(columns.getFirst());
         }
         kept.forEach(column -> column.addNulls(rows - column.rowCount()));
-        long sizeBytes = sizeBytes(kept);
+        long sizeBytes = sizeBytes(kept) + trailerBytes();
         heap.accept(capacityBytes + sizeBytes);
         byte[] out = new byte[Math.toIntExact(sizeBytes)];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
@@ -148,7 +148,14 @@ public final class BatchBuilder {
         }
         truncate(0);
         ColumnBatch batch = ColumnBatch.of(out);
-        return schemaVersion == 0 ? batch : batch.stamped(schemaVersion);
+        if (schemaVersion != 0) {
+            batch.setVersion(schemaVersion);
+        }
+        return batch;
+    }
+
+    private int trailerBytes() {
+        return schemaVersion == 0 ? 0 : ColumnBatch.trailerBytes(schemaVersion);
     }
 
     private void allow(long addedBytes, long oldCapacity, long newCapacity) {

@@ -107,21 +107,31 @@ public final class ColumnBatch {
         return version == 1 ? LAST_STAMP : Math.min(version - 1, LAST_STAMP);
     }
 
-    /** The stamp has one byte, so a version beyond 255 also follows the columns, where only the checksum reads it. */
+    /** Versions that share the last stamp also follow the columns, where only the checksum reads them. */
     static int trailerBytes(int version) {
-        return version > LAST_STAMP ? Long.BYTES : 0;
+        return stampOf(version) == LAST_STAMP ? Long.BYTES : 0;
     }
 
-    /** These rows as made under a version of the schema. It {@linkplain #stamp stamps} this batch, which must have no trailer. */
+    /** These rows as made under a version of the schema. It may {@linkplain #stamp stamp} this batch, which must have no trailer. */
     public ColumnBatch stamped(int version) {
+        ColumnBatch batch = trailerBytes(version) == 0
+                ? this
+                : new ColumnBatch(MemorySegment.ofArray(new byte[sizeBytes() + Long.BYTES])
+                        .copyFrom(bytes));
+        batch.setVersion(version);
+        return batch;
+    }
+
+    /** For a batch that ends with room for the version's trailer. */
+    void setVersion(int version) {
         stamp(stampOf(version));
-        if (trailerBytes(version) == 0) {
-            return this;
+        if (trailerBytes(version) > 0) {
+            bytes.set(LONG, sizeBytes() - Long.BYTES, version);
         }
-        MemorySegment longer =
-                MemorySegment.ofArray(new byte[sizeBytes() + Long.BYTES]).copyFrom(bytes);
-        longer.set(LONG, sizeBytes(), version);
-        return new ColumnBatch(longer);
+    }
+
+    public boolean hasStamp() {
+        return bytes.get(ValueLayout.JAVA_BYTE, 1) != NO_STAMP;
     }
 
     /** A copy without what {@link #stamped} has added. */
@@ -137,6 +147,12 @@ public final class ColumnBatch {
     /** Sets a byte that only the checksum reads. It is for the maker of a batch, before anyone else has seen it. */
     public void stamp(int value) {
         bytes.set(ValueLayout.JAVA_BYTE, 1, (byte) value);
+    }
+
+    /** The checksum of this batch, which must have no trailer, with another stamp. It leaves that stamp set. */
+    public int checksumWith(int stamp) {
+        stamp(stamp);
+        return checksum();
     }
 
     /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */

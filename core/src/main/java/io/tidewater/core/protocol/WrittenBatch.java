@@ -17,7 +17,9 @@ public record WrittenBatch(int rows, int checksum, List<Schema> schemas) {
             return false;
         }
         ColumnBatch copy = batch.unstamped();
+        // Earlier releases left some batches without a stamp, and some with the last one and no trailer.
         return copy.checksum() == checksum
+                || copy.checksumWith(ColumnBatch.LAST_STAMP) == checksum
                 || schemas.stream()
                         .anyMatch(schema -> copy.stamped(schema.version()).checksum() == checksum);
     }

@@ -14,10 +14,13 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.write.NamedRows;
+import io.tidewater.server.write.NamedRows.Match;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -65,26 +68,33 @@ final class NamedWrite {
         } catch (RuntimeException e) {
             refusal = TidewaterException.from(e);
         }
+        if (!mayBeRetry(refusal.code())) {
+            throw refusal;
+        }
         Original original;
+        Match match;
         try {
-            original = mayBeRetry(refusal.code()) ? findOriginal() : Original.NONE;
+            original = recall();
+            match = original.equals(Original.NONE) ? Match.OTHER_ROWS : compare(original);
         } catch (RuntimeException e) {
             throw withOutcome(
                     e, refusal.problem().outcome() == Outcome.UNKNOWN ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
         }
-        if (original.equals(Original.NONE)) {
+        if (match == Match.OTHER_ROWS) {
             throw refusal;
         }
-        WriteAck ack = new WriteAck(
-                Level.REPLICATED,
-                table.id(),
-                partition,
-                original.position(),
-                original.rows(),
-                true,
-                services.cluster().state().history().idAt(original.position()));
+        if (match == Match.UNKNOWN) {
+            String message =
+                    "Sequence %d holds these values, but columns have passed their names on, so it is not known whether it holds these rows. Read it at its token"
+                            .formatted(terms.sequence());
+            throw refusal.problem()
+                    .withCode(ErrorCode.SEQUENCE_REUSED, message)
+                    .withToken(ackOf(original).token())
+                    .withOutcome(Outcome.UNKNOWN)
+                    .toException();
+        }
         return services.writes()
-                .reachLevel(ack, terms.level(), terms.deadline())
+                .reachLevel(ackOf(original), terms.level(), terms.deadline())
                 .join();
     }
 
@@ -140,34 +150,46 @@ final class NamedWrite {
                         && table.schema().version() > 1);
     }
 
-    /** The batch that these rows repeat, if there is one. */
-    private Original findOriginal() {
+    private Original recall() {
         StatusRequest request = new StatusRequest(
                 table.id(),
                 terms.producer(),
                 terms.sequence(),
                 terms.generation(),
                 terms.deadline().remainingMillis());
-        Original original =
-                services.writes().recall(table, request, terms.access()).join();
-        if (original.equals(Original.NONE)) {
-            return original;
-        }
-        int known = table.schema().version();
-        return repeats(original, 1) || (learnLaterSchema() && repeats(original, known + 1)) ? original : Original.NONE;
+        return services.writes().recall(table, request, terms.access()).join();
     }
 
-    private boolean repeats(Original original, int oldestVersion) {
+    private WriteAck ackOf(Original original) {
+        return new WriteAck(
+                Level.REPLICATED,
+                table.id(),
+                partition,
+                original.position(),
+                original.rows(),
+                true,
+                services.cluster().state().history().idAt(original.position()));
+    }
+
+    private Match compare(Original original) {
+        int known = table.schema().version();
+        Match match = compareFrom(1, original, Match.OTHER_ROWS);
+        return match != Match.RETRY && learnLaterSchema() ? compareFrom(known + 1, original, match) : match;
+    }
+
+    private Match compareFrom(int oldestVersion, Original original, Match soFar) {
+        Match best = soFar;
         for (Schema schema : table.schemas().reversed()) {
+            if (best == Match.RETRY || schema.version() < oldestVersion) {
+                break;
+            }
             if (terms.deadline().hasPassed()) {
                 throw new TidewaterException(
                         ErrorCode.TIMEOUT, "The rows were not compared in time with those that hold their sequence");
             }
-            if (schema.version() >= oldestVersion && rows.repeat(original, table, schema.version())) {
-                return true;
-            }
+            best = Collections.max(List.of(best, rows.compare(original, table, schema.version())));
         }
-        return false;
+        return best;
     }
 
     /** This node may have missed an ALTER TABLE, so it asks the controller before it blames the client. */

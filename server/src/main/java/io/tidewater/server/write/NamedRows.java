@@ -3,17 +3,31 @@ package io.tidewater.server.write;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The body of a write whose columns go by name, so that each version of the schema makes another batch of it. A batch is
  * stamped with the version that made it. The checksum that the log remembers then tells under which one a retry counts.
  */
 public final class NamedRows {
+    /** From the weakest to the strongest. Over several versions, the strongest counts. */
+    public enum Match {
+        OTHER_ROWS,
+        /** The values are the original's, but it may have had them under other names, which columns have passed round. */
+        UNKNOWN,
+        RETRY
+    }
+
     private final Function<Schema, ColumnBatch> decoder;
 
     public NamedRows(Function<Schema, ColumnBatch> decoder) {
@@ -30,39 +44,91 @@ public final class NamedRows {
     }
 
     /**
-     * Whether these are the original's rows, under one version of the schema. Under the latest, the original may have been
-     * written with any: its sender may have followed a rename. Earlier releases left some batches without a stamp, and
-     * gave all versions beyond the stamps the last.
+     * Compares these rows, under one version of the schema, with the original. Under the latest, the original may have been
+     * written with any: its sender may have followed a rename.
      */
-    public boolean repeat(Original original, TableDefinition table, int version) {
+    public Match compare(Original original, TableDefinition table, int version) {
+        Schema schema = table.schema(version);
         ColumnBatch batch;
         try {
-            batch = decoder.apply(table.schema(version));
+            batch = decoder.apply(schema);
         } catch (RuntimeException e) {
             if (blamesRows(TidewaterException.from(e).code())) {
-                return false;
+                return Match.OTHER_ROWS;
             }
             throw e;
         }
         if (batch.rowCount() != original.rows()) {
-            return false;
+            return Match.OTHER_ROWS;
         }
-        IntStream writtenUnder = version == table.schema().version()
-                ? table.schemas().reversed().stream().mapToInt(Schema::version)
-                : IntStream.of(version);
-        if (writtenUnder.anyMatch(under -> batch.stamped(under).checksum() == original.checksum())) {
-            return true;
+        boolean isLatest = version == table.schema().version();
+        List<Schema> makers = makersOf(original, batch, table, isLatest ? table.schemas() : List.of(schema));
+        if (makers.isEmpty() || !(isLatest || makers.contains(schema))) {
+            return Match.OTHER_ROWS;
         }
-        // The last stamp alone is also that of the first schema, so it counts only where an earlier release can have
-        // set it.
-        boolean followsRestore = version > table.schemas().size()
-                || table.schemas().get(version - 1).version() != version;
-        IntStream stamps = followsRestore
-                ? IntStream.of(ColumnBatch.NO_STAMP)
-                : IntStream.of(ColumnBatch.NO_STAMP, ColumnBatch.stampOf(version));
-        return stamps.anyMatch(stamp -> {
-            batch.stamp(stamp);
-            return batch.checksum() == original.checksum();
-        });
+        BitSet confusable = confusableFields(batch, schema, table);
+        return makers.stream().anyMatch(maker -> namesOtherwise(maker, schema, confusable))
+                ? Match.UNKNOWN
+                : Match.RETRY;
+    }
+
+    /**
+     * The schemas under which the original can have been this batch. That is one of the candidates, unless an earlier release
+     * left it without a stamp, or with the last stamp and no trailer.
+     */
+    private static List<Schema> makersOf(
+            Original original, ColumnBatch batch, TableDefinition table, List<Schema> candidates) {
+        for (Schema schema : candidates.reversed()) {
+            if (batch.stamped(schema.version()).checksum() == original.checksum()) {
+                return List.of(schema);
+            }
+        }
+        List<Schema> all = table.schemas();
+        Stream<Schema> makers = Stream.empty();
+        if (batch.checksumWith(ColumnBatch.NO_STAMP) == original.checksum()) {
+            makers = all.stream();
+        } else if (batch.checksumWith(ColumnBatch.LAST_STAMP) == original.checksum()) {
+            // Versions leap when a backup is restored, and every release that does so gives those a trailer.
+            makers = IntStream.range(0, all.size())
+                    .filter(at ->
+                            all.get(at).version() == at + 1 && ColumnBatch.stampOf(at + 1) == ColumnBatch.LAST_STAMP)
+                    .mapToObj(all::get);
+        }
+        return makers.filter(schema -> hasAllFields(schema, batch)).toList();
+    }
+
+    private static boolean hasAllFields(Schema schema, ColumnBatch batch) {
+        return fieldsOf(batch).stream().allMatch(fieldId -> schema.find(fieldId).isPresent());
+    }
+
+    /** The batch's fields whose names in this schema have meant another field in some version. */
+    private static BitSet confusableFields(ColumnBatch batch, Schema schema, TableDefinition table) {
+        Map<String, Integer> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        schema.columns().forEach(column -> fieldsByName.put(column.name(), column.fieldId()));
+        BitSet confusable = new BitSet();
+        for (Schema other : table.schemas()) {
+            for (Column column : other.columns()) {
+                Integer fieldId = fieldsByName.get(column.name());
+                if (fieldId != null && fieldId != column.fieldId()) {
+                    confusable.set(fieldId);
+                }
+            }
+        }
+        confusable.and(fieldsOf(batch));
+        return confusable;
+    }
+
+    private static boolean namesOtherwise(Schema maker, Schema schema, BitSet fields) {
+        return fields.stream().anyMatch(fieldId -> !nameOf(fieldId, maker).equalsIgnoreCase(nameOf(fieldId, schema)));
+    }
+
+    private static String nameOf(int fieldId, Schema schema) {
+        return schema.find(fieldId).map(Column::name).orElse("");
+    }
+
+    private static BitSet fieldsOf(ColumnBatch batch) {
+        BitSet fields = new BitSet();
+        IntStream.range(0, batch.columnCount()).map(batch::fieldId).forEach(fields::set);
+        return fields;
     }
 }

@@ -9,8 +9,10 @@ import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.server.write.NamedRows.Match;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -32,18 +34,38 @@ class NamedRowsTest {
         ColumnBatch batch = ROWS.under(table.schema());
         BatchCheck.verify(batch, table.schema());
 
-        assertThat(repeats(ROWS, batch, table)).isTrue();
-        assertThat(repeats(ROWS, ROWS.under(table.schema(latest - 1)), table)).isTrue();
-        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+        assertThat(compare(ROWS, batch, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(ROWS, ROWS.under(table.schema(latest - 1)), table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, batch, table)).isEqualTo(Match.OTHER_ROWS);
     }
 
     @Test
-    void aBatchWithTheLastStampOfRelease030IsStillRepeated() {
-        TableDefinition table = swappedAt(300);
-        ColumnBatch stored = decode(2, 3, table.schema(280));
-        stored.stamp(255);
+    void aBatchOfTheFirstSchemaIsToldFromThoseThatShareItsStamp() {
+        TableDefinition table = swapped(300, version -> version == 280);
+        ColumnBatch batch = ROWS.under(table.schema(1));
 
-        assertThat(repeats(ROWS, stored, table)).isTrue();
+        assertThat(compare(ROWS, batch, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, batch, table)).isEqualTo(Match.OTHER_ROWS);
+    }
+
+    @Test
+    void aBatchOfTheFirstSchemaOfRelease040IsStillToldApart() {
+        TableDefinition table = swapped(3, version -> version == 2);
+        ColumnBatch stored = decode(2, 3, table.schema(1));
+        stored.stamp(ColumnBatch.LAST_STAMP);
+
+        assertThat(compare(ROWS, stored, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, stored, table)).isEqualTo(Match.OTHER_ROWS);
+        assertThat(new WrittenBatch(1, stored.checksum(), table.schemas()).matches(ROWS.under(table.schema(1))))
+                .isTrue();
+    }
+
+    /** They may be a retry whose sender has followed the swap, or other rows. */
+    @Test
+    void mirroredRowsAfterASwapAreNotTakenForARetryOfABatchFromBefore() {
+        TableDefinition table = swappedAt(2);
+
+        assertThat(compare(MIRRORED, ROWS.under(table.schema(1)), table)).isEqualTo(Match.UNKNOWN);
     }
 
     @Test
@@ -51,8 +73,8 @@ class NamedRowsTest {
         TableDefinition table = swapped(3, version -> version == 2);
         ColumnBatch batch = ROWS.under(table.schema(1));
 
-        assertThat(repeats(ROWS, batch, table)).isTrue();
-        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+        assertThat(compare(ROWS, batch, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, batch, table)).isEqualTo(Match.OTHER_ROWS);
     }
 
     @Test
@@ -62,8 +84,8 @@ class NamedRowsTest {
                 swapped(IntStream.of(1, restored, restored + 1, restored + 2), version -> version == restored + 1);
         ColumnBatch batch = ROWS.under(table.schema(1));
 
-        assertThat(repeats(ROWS, batch, table)).isTrue();
-        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+        assertThat(compare(ROWS, batch, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, batch, table)).isEqualTo(Match.OTHER_ROWS);
     }
 
     @Test
@@ -102,28 +124,30 @@ class NamedRowsTest {
         TableDefinition table = swappedAt(latest);
         ColumnBatch batch = new BatchBuilder(table.schema()).addRow(3L, 2L).buildForWrite();
 
-        assertThat(repeats(ROWS, batch, table)).isTrue();
-        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+        assertThat(compare(ROWS, batch, table)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, batch, table)).isEqualTo(Match.OTHER_ROWS);
     }
 
-    @Test
-    void aBatchOfAnEarlierReleaseWithoutAStampIsStillRepeated() {
-        TableDefinition table = swappedAt(3);
+    @ParameterizedTest
+    @ValueSource(ints = {ColumnBatch.NO_STAMP, ColumnBatch.LAST_STAMP})
+    void aBatchWithoutItsWholeVersionIsStillRepeatedUnlessNamesWerePassedOn(int stamp) {
+        TableDefinition plain = swapped(300, _ -> false);
+        TableDefinition swapped = swappedAt(300);
+        ColumnBatch stored = decode(2, 3, plain.schema(280));
+        stored.stamp(stamp);
 
-        assertThat(repeats(ROWS, decode(2, 3, table.schema(1)), table)).isTrue();
+        assertThat(compare(ROWS, stored, plain)).isEqualTo(Match.RETRY);
+        assertThat(compare(MIRRORED, stored, plain)).isEqualTo(Match.OTHER_ROWS);
+        assertThat(compare(ROWS, stored, swapped)).isEqualTo(Match.UNKNOWN);
+        assertThat(compare(MIRRORED, stored, swapped)).isEqualTo(Match.UNKNOWN);
+        assertThat(compare(rows(4, 5), stored, swapped)).isEqualTo(Match.OTHER_ROWS);
     }
 
-    /** A known issue with batches of earlier releases: this should be false, but the same checksum is that of the mirrored rows from before the swap. */
-    @Test
-    void expectedFailureOfOtherRowsAgainstABatchWithoutAStamp() {
-        TableDefinition table = swappedAt(2);
-
-        assertThat(repeats(MIRRORED, decode(2, 3, table.schema()), table)).isTrue();
-    }
-
-    private static boolean repeats(NamedRows rows, ColumnBatch written, TableDefinition table) {
+    private static Match compare(NamedRows rows, ColumnBatch written, TableDefinition table) {
         Original original = new Original(1, written.rowCount(), written.checksum());
-        return table.schemas().stream().anyMatch(schema -> rows.repeat(original, table, schema.version()));
+        return Collections.max(table.schemas().stream()
+                .map(schema -> rows.compare(original, table, schema.version()))
+                .toList());
     }
 
     private static NamedRows rows(long a, long b) {
