@@ -342,7 +342,7 @@ final class Sequencer {
                 position,
                 request.batch().rowCount(),
                 duplicate,
-                local.history().get().idAt(position));
+                local.history().get().idAt(request.tableId(), position));
         // Without the lease another node may lead already, and "accepted" would promise a row that is as good as lost.
         if (request.level() == Level.ACCEPTED && record > replica.committedNumber() && hasLease(leadership)) {
             call.answer().complete(ack.withLevel(Level.ACCEPTED));
@@ -449,6 +449,6 @@ final class Sequencer {
 
     private Token token(Leadership leadership, long position) {
         return Token.of(leadership.partition.table.id, leadership.partition.id().partition(), position)
-                .inHistory(local.history().get().idAt(position));
+                .inHistory(local.history().get().idAt(leadership.partition.table.id, position));
     }
 }

@@ -168,7 +168,7 @@ final class NamedWrite {
                 original.position(),
                 original.rows(),
                 true,
-                services.cluster().state().history().idAt(original.position()));
+                services.cluster().state().history().idAt(table.id(), original.position()));
     }
 
     private Match compare(Original original) {
