@@ -42,3 +42,6 @@ Forgetting old entries has the same fault, so there is no cap: an entry takes ab
 Python has no such call. Its `settle` is a method of the producer, and changes its generation only after a `not_written` for its own fence.
 
 **Tests.** `ProducerTest.aBatchThatWasLeftUnknownIsNotTakenForThatOfALaterProducer` and `twoProducersThatLeftOneSequenceUnknownAreEachAskedForTheirOwn`.
+
+Reading Python for this showed that `settle` could stay `unknown` for ever. It first resent accepted batches, which fails for good if their leader has lost them and the ID is another's.
+It now asks first, since a written batch proves those before it, and reports the loss afterwards. `test_holders.py` has the scene.

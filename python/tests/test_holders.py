@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import random
+from types import SimpleNamespace
 
 import pytest
 
@@ -85,6 +86,34 @@ def test_settle_answers_at_the_level_that_it_is_asked_for(client, table, monkeyp
         producer.write([{"id": 1}])
 
     assert producer.settle(level="durable").level == "durable"
+
+
+def test_settle_ends_though_accepted_batches_are_lost_and_the_id_is_anothers(client, table, monkeypatch):
+    client.query(f"CREATE TABLE {table} (id INTEGER) WITH (partitions = 1)")
+    producer = client.producer(table, "job")
+    send = Transport.send
+    accepted = [SimpleNamespace(data='{"level": "accepted", "token": "lost"}')]
+
+    def lose_the_leader(transport, path, *arguments, **named):
+        if path == "/v1/wait":
+            raise TidewaterError("POSITION_LOST", "The leader lost it")
+        if not path.endswith("/rows") or accepted is None:
+            return send(transport, path, *arguments, **named)
+        if accepted:
+            return accepted.pop()
+        raise TidewaterError("UNAVAILABLE", "No answer", outcome="unknown", retry_after_ms=1_000_000)
+
+    monkeypatch.setattr(Transport, "send", lose_the_leader)
+    producer.write([{"id": 1}], level="accepted")
+    with pytest.raises(TidewaterError, match="No answer"):
+        producer.write([{"id": 2}])
+    accepted = None
+    client.producer(table, "job").write([{"id": 3}])
+
+    with pytest.raises(TidewaterError, match="FENCED") as loss:
+        producer.settle()
+    assert loss.value.outcome == "not_written"
+    assert producer.settle() is None
 
 
 def persist(call):

@@ -136,7 +136,6 @@ class Producer:
             return None
         if batch := write.uncertain:
             try:
-                self.flush()
                 status = self._status(batch.sequence, level)
             except TidewaterError as error:
                 error.outcome, error.rows_written = "unknown", write.rows_written
@@ -153,6 +152,8 @@ class Producer:
             write.level = "durable" if level == "durable" else write.level
             return self._finish(write)
         self._write = None
+        # The write is settled first, since accepted batches before it may be lost for good.
+        self.flush()
         return None
 
     def flush(self) -> None:

@@ -459,7 +459,7 @@ public final class WriteGateway implements RowWriter {
             if (problem == null || problem.code() == ErrorCode.NOT_LEADER) {
                 problem = Problem.of(
                         ErrorCode.UNAVAILABLE,
-                        "Partition %d has no leader that answers".formatted(request.partition()));
+                        cluster.explain("Partition %d has no leader that answers".formatted(request.partition())));
             }
             if (problem.outcome() != Outcome.WRITTEN) {
                 problem = problem.withOutcome(uncertain.get() > 0 ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
