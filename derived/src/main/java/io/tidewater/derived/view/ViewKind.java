@@ -32,10 +32,10 @@ import io.tidewater.sql.tree.Select;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
@@ -51,7 +51,8 @@ public final class ViewKind implements PieceKind {
     private static final long FIRST_LAYOUT = 2_048;
 
     /** The pieces that 0.4.0 made for these aggregates lack the rows' positions, which settle ties, so none is read. */
-    private static final Pattern ARG_EXTREME = Pattern.compile("(?i)arg_?m(in|ax)|m(in|ax)_by");
+    private static final List<String> ARG_EXTREMES =
+            List.of("arg_min", "arg_max", "argmin", "argmax", "min_by", "max_by");
 
     private static final long FIRST_LAYOUT_OF_ARG_EXTREMES = 1 << 20;
 
@@ -89,7 +90,8 @@ public final class ViewKind implements PieceKind {
 
     /** The layout depends on how rows expire, so each has pieces of its own. */
     public static long storageId(ViewDefinition view) {
-        long first = ARG_EXTREME.matcher(view.sql()).find() ? FIRST_LAYOUT_OF_ARG_EXTREMES : FIRST_LAYOUT;
+        String sql = view.sql().toLowerCase(Locale.ROOT);
+        long first = ARG_EXTREMES.stream().anyMatch(sql::contains) ? FIRST_LAYOUT_OF_ARG_EXTREMES : FIRST_LAYOUT;
         return view.id() ^ ((first + view.layoutChanges()) << 40);
     }
 
