@@ -27,6 +27,7 @@ class RestoredCutTest {
     private static InProcessCluster cluster;
     private static List<String> cuts;
     private static String cutOfLostRows;
+    private static String original;
     /** It has a row in one partition, and stands at a start record in the others. */
     private static String durableCut;
 
@@ -35,7 +36,7 @@ class RestoredCutTest {
         cluster = new InProcessCluster(directory, Map.of());
         cluster.createTable(0, "kept (id BIGINT) WITH (partitions = 3)");
         cluster.createTable(0, "lost (id BIGINT) WITH (partitions = 1)");
-        write("kept", "durable");
+        original = writeOnce();
         durableCut = cutOf(COUNT);
         post("/v1/wait", Map.of("tokens", List.of(durableCut), "stage", "durable"))
                 .ok();
@@ -211,6 +212,12 @@ class RestoredCutTest {
     }
 
     @Test
+    void aRetryAfterTheRestoreGetsTheTokenOfItsOriginal() {
+        assertThat(writeOnce()).isEqualTo(original);
+        assertThat(historyOf(Token.parse(original))).isEqualTo(firstHistory());
+    }
+
+    @Test
     void aTokenThatCountsDeletesIsRefused() {
         Token cut = Token.parse(cutOf(COUNT));
         Token counting = cut.withDeleteCounts(Map.of(cut.cuts().getFirst().tableId(), 1));
@@ -281,6 +288,13 @@ class RestoredCutTest {
             return !token[0].isEmpty();
         });
         return token[0];
+    }
+
+    private static String writeOnce() {
+        return cluster.write(0, "kept", "timeout_ms=120000&level=durable&producer=p&sequence=0", "{\"id\": 1}")
+                .ok()
+                .get("token")
+                .asText();
     }
 
     private static void write(String table, String level) {

@@ -60,10 +60,6 @@ public record History(long id, List<Ancestor> ancestors) {
         return id;
     }
 
-    public long idAt(long position) {
-        return id;
-    }
-
     /**
      * Whether a position of that history, if it has survived here, is of the same row. It is taken to be so if the history is not
      * named, since each restore goes on in a range of epochs of its own.
