@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
@@ -9,6 +10,7 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.List;
@@ -53,13 +55,26 @@ public final class Confinement {
     }
 
     static Query apply(Query query) {
+        return apply(query, SqlDialect.DUCKDB);
+    }
+
+    static Query apply(Query query, SqlDialect dialect) {
         query.blocks().forEach(Expansion::check);
         return withoutSchemas(keepNames(query)).rewrite(block -> {
             if (block.body() instanceof Select select) {
                 select.from().nodes(Relation.TableFunction.class).forEach(Confinement::checkTableFunction);
             }
-            return block.mapExpressions(expr -> expr.rewrite(Confinement::confine));
+            return block.mapExpressions(
+                    expr -> expr.rewrite(node -> isTranslated(node, dialect) ? node : confine(node)));
         });
+    }
+
+    /** Whether it calls a function that only PostgreSQL's dialect has. */
+    private static boolean isTranslated(Expr node, SqlDialect dialect) {
+        return dialect == SqlDialect.POSTGRES
+                && node instanceof Call call
+                && !Functions.exists(call.name())
+                && Translator.knows(call.name());
     }
 
     /** Tables will go by their aliases alone, so {@code public.readings.wh} becomes {@code readings.wh}. */
@@ -101,10 +116,12 @@ public final class Confinement {
 
     private static Item keepName(Item item) {
         Expr value = item.value();
-        boolean changes = value.contains(node -> node instanceof Parameter
-                || node instanceof Expr.Subquery
-                || !confine(node).equals(node));
-        return item.name().isEmpty() && changes && !value.contains(Expr.Star.class::isInstance)
+        boolean changes = item.name().isEmpty()
+                && value.contains(node -> node instanceof Parameter
+                        || node instanceof Expr.Subquery
+                        || (node instanceof Call call && !Functions.exists(call.name()))
+                        || !confine(node).equals(node));
+        return changes && !value.contains(Expr.Star.class::isInstance)
                 ? new Item(value, SqlPrinter.display(value))
                 : item;
     }

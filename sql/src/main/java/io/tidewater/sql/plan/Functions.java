@@ -39,17 +39,30 @@ public final class Functions {
         return is(expr, Kind.VOLATILE);
     }
 
+    public static boolean isAggregate(Expr expr) {
+        return is(expr, Kind.AGGREGATE);
+    }
+
+    public static boolean exists(String name) {
+        return KINDS.containsKey(name);
+    }
+
     static boolean hasAggregate(Expr expr) {
         return expr.contains(node -> is(node, Kind.AGGREGATE));
     }
 
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
     static boolean isPerRow(Expr expr) {
-        return expr.nodes().allMatch(node -> switch (node) {
+        return expr.nodes().allMatch(Functions::isPerRowItself);
+    }
+
+    /** Like {@link #isPerRow}, whatever its children are. */
+    public static boolean isPerRowItself(Expr node) {
+        return switch (node) {
             case Expr.Call call -> is(call, Kind.SCALAR);
             case Expr.Window _, Expr.Subquery _, Expr.Star _, Expr.Positional _ -> false;
             default -> true;
-        });
+        };
     }
 
     private static Map<String, Kind> load() {

@@ -72,7 +72,7 @@ record IndexedTable(
         }
         return Optional.of(key.value())
                 .flatMap(value -> value instanceof Expr.Name name ? fields.apply(name) : Optional.empty())
-                .filter(column -> Values.isIntegral(column.type()))
+                .filter(column -> Values.isIntegral(column.type()) && !key.nullsFirst())
                 .orElseThrow(NotPushable::new);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.sql.tree.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,9 +16,10 @@ public record Literals(String sql, List<@Nullable Object> params) {
     private static final Set<String> TYPES = Set.of("timestamp", "timestamptz", "date", "uuid");
 
     /** Anything unusual, such as a comment or an escape, leaves the statement as it is. */
-    public static Literals extract(String sql, List<@Nullable Object> given) {
-        Literals unchanged = new Literals(sql, given);
-        StringBuilder shape = new StringBuilder(sql.length() + 16);
+    public static Literals extract(String marked, List<@Nullable Object> given) {
+        Literals unchanged = new Literals(marked, given);
+        String sql = SqlDialect.unmarked(marked);
+        StringBuilder shape = new StringBuilder(marked.length() + 16);
         List<@Nullable Object> params = new ArrayList<>(given);
         boolean inWhere = false;
         boolean valueMayCome = false;
@@ -78,7 +80,7 @@ public record Literals(String sql, List<@Nullable Object> params) {
         }
         return copied == 0
                 ? unchanged
-                : new Literals(shape.append(sql, copied, sql.length()).toString(), params);
+                : new Literals(shape.append(marked, copied, marked.length()).toString(), params);
     }
 
     /** Whether the minus here belongs to the symbols before it, as in {@code !=-}. */

@@ -5,10 +5,12 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,10 @@ public final class ParsedSelect {
     private final Map<String, List<String>> references = new LinkedHashMap<>();
     private final Set<Integer> shapingParameters = new TreeSet<>();
     private final Query written;
+    private final SqlDialect dialect;
+    /** By the identity of their blocks. */
+    private final IdentityHashMap<Query, SqlDialect> viewDialects = new IdentityHashMap<>();
+
     private final Function<List<String>, Optional<ParsedSelect>> views;
     private final List<Query> writtenViews = new ArrayList<>();
     private final List<Query.Cte> hoistedViews = new ArrayList<>();
@@ -42,19 +48,24 @@ public final class ParsedSelect {
     private int cteCount;
 
     /** A statement that is run once. */
-    public ParsedSelect(Query written) {
-        this(written, false);
+    public ParsedSelect(Query written, SqlDialect dialect) {
+        this(written, dialect, false);
     }
 
-    ParsedSelect(Query written, boolean remembered) {
-        this(written, remembered, _ -> Optional.empty());
+    ParsedSelect(Query written, SqlDialect dialect, boolean remembered) {
+        this(written, dialect, remembered, _ -> Optional.empty());
     }
 
-    private ParsedSelect(Query written, boolean remembered, Function<List<String>, Optional<ParsedSelect>> views) {
+    private ParsedSelect(
+            Query written,
+            SqlDialect dialect,
+            boolean remembered,
+            Function<List<String>, Optional<ParsedSelect>> views) {
         this.written = written;
+        this.dialect = dialect;
         this.views = views;
         this.remembered = remembered;
-        Query renamed = rename(Confinement.apply(written), Map.of(), true);
+        Query renamed = rename(Confinement.apply(written, dialect), Map.of(), true);
         query = renamed.withCtes(
                 Stream.concat(hoistedViews.stream(), renamed.ctes().stream()).toList());
         clockWords = ClockWords.in(written, writtenViews);
@@ -69,10 +80,11 @@ public final class ParsedSelect {
         query.blocks().forEach(this::findShapingParameters);
     }
 
-    private ParsedSelect(ParsedSelect original, Query changed) {
+    private ParsedSelect(ParsedSelect original, Query changed, boolean remembered) {
         references.putAll(original.references);
         shapingParameters.addAll(original.shapingParameters);
         written = original.written;
+        dialect = SqlDialect.DUCKDB;
         views = original.views;
         clockWords = original.clockWords;
         query = changed;
@@ -80,14 +92,14 @@ public final class ParsedSelect {
         joins = original.joins;
         makesDates = original.makesDates;
         makesRows = original.makesRows;
-        remembered = false;
+        this.remembered = remembered;
     }
 
     /** The statement with a subquery or a CTE for each name that {@code plainViews} knows. */
     public ParsedSelect expand(Function<List<String>, Optional<ParsedSelect>> plainViews) {
         return references.values().stream()
                         .anyMatch(path -> plainViews.apply(path).isPresent())
-                ? new ParsedSelect(written, false, plainViews)
+                ? new ParsedSelect(written, dialect, false, plainViews)
                 : this;
     }
 
@@ -125,7 +137,26 @@ public final class ParsedSelect {
 
     /** The same statement with literals for some uses of its parameters. */
     ParsedSelect with(Query changed) {
-        return changed.equals(query) ? this : new ParsedSelect(this, changed);
+        return changed.equals(query) ? this : new ParsedSelect(this, changed, false);
+    }
+
+    SqlDialect dialect() {
+        return dialect;
+    }
+
+    /** The dialect of the plain view whose definition this very block is. */
+    Optional<SqlDialect> dialectOfView(Query block) {
+        return Optional.ofNullable(viewDialects.get(block));
+    }
+
+    /** Whether it or any of its plain views is in PostgreSQL's dialect. */
+    boolean needsTranslation() {
+        return dialect == SqlDialect.POSTGRES || viewDialects.containsValue(SqlDialect.POSTGRES);
+    }
+
+    /** The same statement in DuckDB's dialect. */
+    ParsedSelect translatedAs(Query changed) {
+        return new ParsedSelect(this, changed, remembered);
     }
 
     ClockWords clockWords() {
@@ -238,7 +269,7 @@ public final class ParsedSelect {
         if (generated == null) {
             ParsedSelect view = views.apply(table.path()).orElse(null);
             if (view != null) {
-                return expandView(view.written, table.name(), alias, isClosed);
+                return expandView(view, table.name(), alias, isClosed);
             }
             generated = "source_" + (references.size() + 1);
             references.put(generated, table.path());
@@ -250,13 +281,14 @@ public final class ParsedSelect {
      * A view sees none of its reader's CTEs or columns. Where a subquery would see columns, it becomes a CTE of the outermost block.
      * Elsewhere it is a subquery, into which the reader's conditions can move.
      */
-    private Relation expandView(Query view, String name, Relation.Alias alias, boolean isClosed) {
-        writtenViews.add(view);
+    private Relation expandView(ParsedSelect view, String name, Relation.Alias alias, boolean isClosed) {
+        writtenViews.add(view.written);
         if (writtenViews.size() > MAX_TABLE_REFERENCES) {
             throw SqlErrors.invalid(
                     "Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, name);
         }
-        Query rows = rename(Confinement.apply(view), Map.of(), true);
+        Query rows = rename(Confinement.apply(view.written, view.dialect), Map.of(), true);
+        viewDialects.put(rows, view.dialect);
         if (isClosed) {
             return new Relation.Derived(rows, alias);
         }

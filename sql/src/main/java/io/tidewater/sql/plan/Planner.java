@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
@@ -16,6 +17,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,25 +45,33 @@ public final class Planner {
             Set<Long> smallTables,
             boolean pushesWork) {}
 
+    private record Translation(ParsedSelect statement, Map<String, Source> sources) {}
+
     private record Texts(ParsedSelect statement, Map<String, Source> sources, List<String> targets, String signature) {}
 
     private final Engine engine;
     private final Parser parser;
+    private final Dialects dialects;
     private final Memo<String, ParsedSelect> statements = new Memo<>(CACHED_STATEMENTS);
     private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS, Plan::weight);
 
+    private final Memo<Translation, ParsedSelect> translations = new Memo<>(CACHED_STATEMENTS);
     private final Memo<Texts, Map<Integer, Reading>> readings = new Memo<>(CACHED_STATEMENTS);
 
     public Planner(Engine engine) {
         this.engine = engine;
         this.parser = new Parser(engine);
+        this.dialects = new Dialects(engine);
     }
 
     /** Parses the SELECT that starts at this index. */
     public ParsedSelect parse(String sql, int start, Deadline deadline) {
         return sql.length() > MAX_CACHED_CHARS
-                ? new ParsedSelect(parser.parse(sql, start, deadline))
-                : statements.get(sql, deadline, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
+                ? new ParsedSelect(parser.parse(sql, start, deadline), SqlDialect.of(sql))
+                : statements.get(
+                        sql,
+                        deadline,
+                        () -> new ParsedSelect(parser.parse(sql, start, deadline), SqlDialect.of(sql), true));
     }
 
     /**
@@ -78,7 +88,7 @@ public final class Planner {
             Deadline deadline) {
         Map<Integer, Expr> literals = statement.shapingParameters().stream()
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
-        Shape shape = new Shape(statement, literals, sources, smallTables, true);
+        Shape shape = new Shape(inDuckDb(statement, sources, deadline), literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
                 ? plans.get(shape, deadline, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
@@ -96,7 +106,10 @@ public final class Planner {
     public Optional<Plan> planPlainly(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
         return statement.shapingParameters().isEmpty() && !(statement.makesRows() && statement.parameterCount() > 0)
-                ? Optional.of(plan(new Shape(statement, Map.of(), sources, Set.of(), false), arguments, deadline))
+                ? Optional.of(plan(
+                        new Shape(inDuckDb(statement, sources, deadline), Map.of(), sources, Set.of(), false),
+                        arguments,
+                        deadline))
                 : Optional.empty();
     }
 
@@ -106,12 +119,13 @@ public final class Planner {
      * @param targets the types that the result's columns are inserted as, or none if it is shown
      */
     public ParsedSelect settleTexts(
-            ParsedSelect statement,
+            ParsedSelect written,
             Map<String, Source> sources,
             List<@Nullable Object> given,
             Arguments arguments,
             List<String> targets,
             Deadline deadline) {
+        ParsedSelect statement = inDuckDb(written, sources, deadline);
         Function<@Nullable Object, @Nullable Kind> kinds = kindsIn(statement, sources);
         if (given.stream().allMatch(value -> kinds.apply(value) == null)) {
             return statement;
@@ -134,7 +148,9 @@ public final class Planner {
             List<String> targets,
             Deadline deadline) {
         Binding binding = new Binding(sources, deadline);
-        return Binder.unlessInvalid(() -> new MetTypes(statement.query(), values, untyped).find(binding, targets))
+        return Binder.unlessInvalid(() -> new MetTypes(
+                                inDuckDb(statement, sources, deadline).query(), values, untyped)
+                        .find(binding, targets))
                 .flatMap(found -> found);
     }
 
@@ -147,10 +163,47 @@ public final class Planner {
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
-        Engine.Description found = binder.describe(declare(statement.query(), new HashMap<>(sources), binder));
+        Engine.Description found = binder.describe(
+                declare(inDuckDb(statement, sources, deadline).query(), new HashMap<>(sources), binder));
         List<ResultColumn> parameters = found.parameters();
         return new Engine.Description(
-                parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())), found.columns());
+                parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())),
+                withOpenAsText(statement, found));
+    }
+
+    /** In PostgreSQL an item that is just a parameter without a type is text. DuckDB would call it an INTEGER. */
+    private static List<ResultColumn> withOpenAsText(ParsedSelect statement, Engine.Description found) {
+        List<ResultColumn> columns = new ArrayList<>(found.columns());
+        if (statement.dialect() == SqlDialect.POSTGRES
+                && statement.query().body() instanceof Select select
+                && select.items().size() == columns.size()) {
+            for (int index = 0; index < columns.size(); index++) {
+                if (select.items().get(index).value() instanceof Expr.Parameter(int number)
+                        && number > 0
+                        && found.parameters().get(number - 1).sqlType().equals(ResultColumn.UNKNOWN_TYPE)) {
+                    columns.set(index, ResultColumn.of(columns.get(index).name(), ColumnType.TEXT));
+                }
+            }
+        }
+        return columns;
+    }
+
+    /** The statement in DuckDB's dialect. It is the same object each time, if the statement is remembered. */
+    private ParsedSelect inDuckDb(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
+        if (!statement.needsTranslation()) {
+            return statement;
+        }
+        Supplier<ParsedSelect> translate = () -> statement.translatedAs(dialects.translate(
+                statement,
+                sources,
+                query -> {
+                    Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
+                    binder.describe(declare(query, new HashMap<>(sources), binder));
+                },
+                deadline));
+        return statement.isRemembered()
+                ? translations.get(new Translation(statement, sources), deadline, translate)
+                : translate.get();
     }
 
     private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {

@@ -34,6 +34,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
@@ -109,18 +110,22 @@ final class Inserts {
                                 .filter(Expr.Cast.class::isInstance)
                                 .toList())
                 .orElseGet(() -> withTypedItems(source, columns));
-        return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
+        return selects.describe(new ParsedSelect(typed, SqlDialect.of(sql)), access, deadline)
+                .parameters();
     }
 
     Selects.Typed sourceOf(Command.Insert insert, String sql, Access access, Deadline deadline) {
-        return sourceOf(parser.parse(sql, insert.start(), deadline), columns(insert, target(insert, access, deadline)));
+        return sourceOf(
+                parser.parse(sql, insert.start(), deadline),
+                SqlDialect.of(sql),
+                columns(insert, target(insert, access, deadline)));
     }
 
     /** A bare VALUES converts its values itself, and so has no types. */
-    private static Selects.Typed sourceOf(Query source, List<Column> columns) {
+    private static Selects.Typed sourceOf(Query source, SqlDialect dialect, List<Column> columns) {
         Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
         return new Selects.Typed(
-                new ParsedSelect(values.orElse(source)),
+                new ParsedSelect(values.orElse(source), dialect),
                 values.isPresent()
                         ? List.of()
                         : columns.stream()
@@ -135,7 +140,8 @@ final class Inserts {
             RunningQuery query,
             RequestMemory memory) {
         memory.shrinkTo(0);
-        Selects.Typed source = sourceOf(parser.parse(query.sql(), insert.start(), query.deadline()), columns);
+        Selects.Typed source = sourceOf(
+                parser.parse(query.sql(), insert.start(), query.deadline()), SqlDialect.of(query.sql()), columns);
         boolean isValues = source.types().isEmpty();
         Selects.Planned planned =
                 selects.planSource(source.statement(), new Selects.Target(table, source.types()), query);

@@ -79,7 +79,7 @@ public final class Parser {
     }
 
     private Query read(String sql, int start, Deadline deadline) {
-        String select = sql.substring(start);
+        String select = SqlDialect.unmarked(sql).substring(start);
         JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", select, TREES, deadline);
         if (answer.path("error").asBoolean()) {
             String message = answer.path("error_message").asText();
@@ -97,7 +97,11 @@ public final class Parser {
         if (answer.path("statements").size() != 1) {
             throw SqlErrors.invalid("Send exactly one statement in each request");
         }
-        return QueryReader.read(answer.path("statements").path(0).path("node"));
+        JsonNode statement = answer.path("statements").path(0).path("node");
+        if (SqlDialect.of(sql) == SqlDialect.POSTGRES) {
+            PostgresSyntax.restore(statement, select);
+        }
+        return QueryReader.read(statement);
     }
 
     private JsonNode serialize(String call, String sql, ObjectMapper json, Deadline deadline) {

@@ -24,6 +24,12 @@ public final class SqlErrors {
         return invalid("Tidewater does not support this SQL construct: %s", construct);
     }
 
+    /** Something that PostgreSQL has too, and that would mean something else here. */
+    public static TidewaterException notAsInPostgres(String what, String advice) {
+        return invalid(
+                "%s is not supported with PostgreSQL's meaning; %s, or SET tidewater.dialect = 'duckdb'", what, advice);
+    }
+
     /** An error that shows the line, with a caret under the character at this index. */
     public static TidewaterException at(String sql, int index, String message) {
         int caret = Math.clamp(index, 0, sql.length());

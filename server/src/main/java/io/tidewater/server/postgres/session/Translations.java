@@ -2,16 +2,18 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlService;
+import io.tidewater.sql.tree.SqlDialect;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's latest queries with parameters, so that running one again needs no rewriting and no describing. */
 final class Translations {
     private static final int MAX_CHARS = 16 << 10;
 
-    private record Key(String sql, List<Integer> declaredOids) {}
+    private record Key(String sql, List<Integer> declaredOids, SqlDialect dialect) {}
 
     /** What is known of one query. */
     static final class Known {
@@ -30,15 +32,24 @@ final class Translations {
     }
 
     private final SequencedMap<Key, Known> queries = new LinkedHashMap<>(16, 0.75f, true);
+    private final Supplier<SqlDialect> dialect;
     private int chars;
+
+    Translations() {
+        this(() -> SqlDialect.DUCKDB);
+    }
+
+    Translations(Supplier<SqlDialect> dialect) {
+        this.dialect = dialect;
+    }
 
     /** A query without parameters is seldom sent twice, so nothing is kept of it. */
     Known of(String sql, List<Integer> declaredOids) {
-        return sql.indexOf('$') < 0 ? new Known() : of(new Key(sql, declaredOids));
+        return sql.indexOf('$') < 0 ? new Known() : of(new Key(sql, declaredOids, dialect.get()));
     }
 
     Known ofMarked(String sql, String signature) {
-        return of(new Key(signature + '\0' + sql, List.of()));
+        return of(new Key(signature + '\0' + sql, List.of(), dialect.get()));
     }
 
     void forgetTypes() {

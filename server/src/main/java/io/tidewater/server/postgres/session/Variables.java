@@ -4,6 +4,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.sql.tree.SqlDialect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Variables {
     private static final String AT = "tidewater.at";
     private static final String SINCE = "tidewater.since";
     private static final String LEVEL = "tidewater.level";
+    private static final String DIALECT = "tidewater.dialect";
     private static final String TIMEOUT = "statement_timeout";
     private static final String READ_ONLY = "transaction_read_only";
     private static final String ISOLATION = "transaction_isolation";
@@ -68,6 +70,7 @@ final class Variables {
             Map.entry(SINCE, new Variable("", Variables::joinTokens)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
+            Map.entry(DIALECT, new Variable("postgres", Variables::checkDialect)),
             Map.entry(TIMEOUT, new Variable("0", Variables::checkDuration)),
             Map.entry(READ_ONLY, new Variable("off", Variables::checkSwitch)),
             Map.entry(DEFAULT + READ_ONLY, new Variable("off", Variables::checkSwitch)),
@@ -196,6 +199,10 @@ final class Variables {
         return level;
     }
 
+    SqlDialect dialect() {
+        return get(DIALECT).equals("duckdb") ? SqlDialect.DUCKDB : SqlDialect.POSTGRES;
+    }
+
     boolean isReadOnly() {
         return get(READ_ONLY).equals("on");
     }
@@ -259,6 +266,13 @@ final class Variables {
         } catch (IllegalArgumentException | ArithmeticException _) {
             throw SqlState.INVALID_VALUE.error(TIMEOUT + " must be milliseconds, or a time such as '30s' or '5min'");
         }
+    }
+
+    private static String checkDialect(String text) {
+        if (!text.matches("(?i)duckdb|postgres(ql)?")) {
+            throw SqlState.INVALID_VALUE.error(DIALECT + " must be postgres or duckdb");
+        }
+        return text.equalsIgnoreCase("duckdb") ? "duckdb" : "postgres";
     }
 
     private static String checkSwitch(String text) {

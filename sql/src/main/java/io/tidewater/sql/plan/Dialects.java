@@ -1,0 +1,113 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.postgres.Translator;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Brings statements and materialized views into DuckDB's dialect, by telling the {@link Translator} what they read. */
+final class Dialects {
+    private static final String INPUT = "view_rows";
+
+    private record Catalog(
+            Function<String, Optional<Translator.Table>> tables,
+            Function<Query, Optional<SqlDialect>> views,
+            Consumer<Query> binding)
+            implements Translator.Catalog {
+        @Override
+        public Optional<Translator.Table> table(String name) {
+            return tables.apply(name);
+        }
+
+        @Override
+        public Optional<SqlDialect> dialectOfView(Query block) {
+            return views.apply(block);
+        }
+
+        @Override
+        public void requireValid(Query query) {
+            binding.accept(query);
+        }
+    }
+
+    private final Engine engine;
+    private final Parser parser;
+    private final Translator translator;
+
+    Dialects(Engine engine) {
+        this.engine = engine;
+        parser = new Parser(engine);
+        translator = new Translator(engine);
+    }
+
+    /** {@code binding} throws DuckDB's error for a query on these sources. */
+    Query translate(ParsedSelect statement, Map<String, Source> sources, Consumer<Query> binding, Deadline deadline) {
+        Catalog catalog = new Catalog(
+                name -> Optional.ofNullable(sources.get(name)).map(source -> tableOf(source, deadline)),
+                statement::dialectOfView,
+                binding);
+        return translator.translate(statement.query(), statement.dialect(), catalog, deadline);
+    }
+
+    /** A materialized view's SELECT, confined. */
+    Query definition(TableDefinition table, ViewDefinition view, Deadline deadline) {
+        if (SqlDialect.of(view.sql()) == SqlDialect.DUCKDB) {
+            return Confinement.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
+        }
+        Translator.Defined defined = defined(table, view, deadline);
+        return translator.translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), deadline);
+    }
+
+    private Translator.Table tableOf(Source source, Deadline deadline) {
+        return switch (source) {
+            case Source.Table table -> stored(table.fields());
+            case Source.View view
+            when SqlDialect.of(view.definition().sql()) == SqlDialect.POSTGRES ->
+                defined(view.table(), view.definition(), deadline);
+            default -> new Translator.Stored(source.columns(), Set.of());
+        };
+    }
+
+    private Translator.Defined defined(TableDefinition table, ViewDefinition view, Deadline deadline) {
+        Query written = Confinement.apply(parser.parse(view.sql(), deadline), SqlDialect.POSTGRES);
+        Relation.Table named = ViewCompiler.tableOf(written);
+        Relation rows =
+                Relation.Table.of(INPUT, named.alias().orNamed(named.name()).name());
+        Translator.Stored stored = stored(table.schema(view.schemaVersion()).columns());
+        Consumer<Query> binding = query -> {
+            // DuckDB must not see a name that a user chose.
+            if (query.blocks().count() == 1) {
+                Binder binder = new Binder(engine, 0, List.of(), deadline);
+                binder.declare(INPUT, stored.columns());
+                binder.describe(query);
+            }
+        };
+        return new Translator.Defined(
+                written.withBody(((Select) written.body()).withFrom(rows)),
+                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), binding));
+    }
+
+    private static Translator.Stored stored(List<Column> fields) {
+        return new Translator.Stored(
+                Results.columnsOf(fields),
+                fields.stream()
+                        .filter(field -> !field.nullable())
+                        .map(Column::name)
+                        .collect(Collectors.toSet()));
+    }
+}

@@ -1,0 +1,497 @@
+package io.tidewater.sql.postgres;
+
+import static io.tidewater.core.schema.Column.PARTITION;
+import static io.tidewater.core.schema.Column.POSITION;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.postgres.Namespace.Column;
+import io.tidewater.sql.postgres.Namespace.Columns;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Order;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a statement's blocks and relations, and gives each expression the columns that it can see. */
+final class Blocks {
+    record Block(Query query, Columns columns) {}
+
+    private record From(Relation relation, Columns columns) {}
+
+    private final List<Column> hidden = Stream.of(PARTITION, POSITION)
+            .map(field -> column(field.name(), field.type().toString()).hidden())
+            .toList();
+
+    private final Terms terms;
+    private final Translator.Catalog catalog;
+    private final SqlDialect dialect;
+    private final Expressions expressions;
+
+    /** No two of a confined statement have one name. */
+    private final Map<String, Columns> ctes = new HashMap<>();
+
+    Blocks(Terms terms, Translator.Catalog catalog, SqlDialect dialect) {
+        this.terms = terms;
+        this.catalog = catalog;
+        this.dialect = dialect;
+        expressions = new Expressions(terms, this, dialect);
+    }
+
+    Block translate(Query query, @Nullable Namespace outer) {
+        SqlDialect own = catalog.dialectOfView(query).orElse(dialect);
+        if (own != dialect) {
+            return new Blocks(terms, catalog, own).translate(query, null);
+        }
+        List<Query.Cte> translated =
+                query.ctes().stream().map(cte -> cte(cte, outer)).toList();
+        Block block = switch (query.body()) {
+            case Select select -> select(query, select, outer);
+            case Query.SetOperation operation ->
+                united(
+                        query,
+                        operation,
+                        operation.parts().stream()
+                                .map(part -> translate(part, outer))
+                                .toList(),
+                        outer);
+        };
+        return new Block(block.query().withCtes(translated), block.columns());
+    }
+
+    private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
+        Relation.Alias alias = new Relation.Alias("", cte.columns(), "");
+        Block block;
+        if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
+            List<Query.Cte> inner =
+                    cte.query().ctes().stream().map(own -> cte(own, outer)).toList();
+            Block start = translate(union.parts().getFirst(), outer);
+            ctes.put(cte.name(), named(start.columns(), alias));
+            Query both = united(
+                            cte.query(),
+                            union,
+                            List.of(start, translate(union.parts().getLast(), outer)),
+                            outer)
+                    .query();
+            block = new Block(both.withCtes(inner), start.columns());
+        } else {
+            block = translate(cte.query(), outer);
+        }
+        ctes.put(cte.name(), named(block.columns(), alias));
+        return cte.with(cte.name(), block.query());
+    }
+
+    private Block united(Query query, Query.SetOperation operation, List<Block> parts, @Nullable Namespace outer) {
+        boolean isByName = operation.operator().endsWith("BY NAME");
+        Columns columns = new Columns(() -> {
+            List<String> names = new ArrayList<>();
+            List<List<Term>> values = new ArrayList<>();
+            for (Block part : parts) {
+                List<Column> own = part.columns().list();
+                for (int index = 0; index < own.size(); index++) {
+                    int place = isByName
+                            ? names.indexOf(Identifiers.fold(own.get(index).name()))
+                            : index;
+                    if (place < 0 || place == names.size()) {
+                        place = names.size();
+                        names.add(Identifiers.fold(own.get(index).name()));
+                        values.add(new ArrayList<>());
+                    }
+                    values.get(place).add(own.get(index).value());
+                }
+            }
+            return IntStream.range(0, names.size())
+                    .mapToObj(index -> new Column(names.get(index), terms.anyOf(values.get(index))))
+                    .toList();
+        });
+        List<Query> sides = new ArrayList<>(parts.stream().map(Block::query).toList());
+        if (dialect == SqlDialect.POSTGRES && !isByName) {
+            keepScales(parts, sides);
+        }
+        Namespace names = new Namespace(columns, outer);
+        Query rest = query.withBody(new Query.SetOperation(operation.operator(), sides));
+        return new Block(
+                rest.mapExpressions(expr -> expressions.translate(expr, names).expr()), columns);
+    }
+
+    /** See {@link Conversions#withCommonScale}. */
+    private void keepScales(List<Block> parts, List<Query> sides) {
+        int width = parts.getFirst().columns().list().size();
+        if (parts.stream().anyMatch(part -> part.columns().list().size() != width)) {
+            return;
+        }
+        for (int index = 0; index < width; index++) {
+            int place = index;
+            List<Term> values = parts.stream()
+                    .map(part -> part.columns().list().get(place).value())
+                    .toList();
+            List<Term> scaled = new Conversions(terms).withCommonScale(values);
+            for (int side = 0; side < sides.size(); side++) {
+                if (sides.get(side).body() instanceof Select select
+                        && select.items().stream().noneMatch(item -> hasStar(item.value()))
+                        && select.items().size() == width
+                        && !scaled.get(side).equals(values.get(side))) {
+                    List<Item> items = new ArrayList<>(select.items());
+                    items.set(
+                            place,
+                            new Item(scaled.get(side).expr(), items.get(place).columnName()));
+                    sides.set(side, sides.get(side).withBody(select.withItems(items)));
+                }
+            }
+        }
+    }
+
+    private Block select(Query query, Select written, @Nullable Namespace outer) {
+        From from = relation(written.from(), outer);
+        Namespace names = new Namespace(from.columns(), outer);
+        Select select = dialect == SqlDialect.POSTGRES ? withMergedColumnsFirst(written, names) : written;
+        List<Item> items = new ArrayList<>();
+        List<Term> values = new ArrayList<>();
+        for (Item item : select.items()) {
+            Term value = expressions.item(item.value(), names);
+            values.add(value);
+            items.add(new Item(value.expr(), item.name()));
+            if (!item.name().isEmpty()) {
+                names.addAlias(item.name(), value);
+            }
+        }
+        UnaryOperator<Expr> translate =
+                expr -> expressions.translate(expr, names).expr();
+        Select translated = select.withItems(List.of())
+                .withFrom(new Relation.None())
+                .mapExpressions(translate)
+                .withItems(items)
+                .withFrom(from.relation());
+        List<Order> keys = query.orderBy().stream()
+                .map(key -> sortKey(key, select, values, names))
+                .toList();
+        return new Block(
+                new Query(List.of(), translated, keys, query.limit().map(translate)),
+                new Columns(() -> outputs(translated, values, names)));
+    }
+
+    /** Spells out a star over a join with USING, whose columns DuckDB lists in another order. */
+    private static Select withMergedColumnsFirst(Select select, Namespace names) {
+        Item star = Item.of(Expr.Star.ALL);
+        if (!select.items().contains(star)
+                || select.from()
+                        .nodes(Relation.Join.class)
+                        .noneMatch(join -> join.match() == Relation.Join.Match.NATURAL
+                                || !join.using().isEmpty())) {
+            return select;
+        }
+        List<Item> columns = names.from().stream()
+                .filter(column -> !column.isHidden())
+                .map(column -> Item.of(
+                        column.relation().isEmpty()
+                                ? Expr.Name.of(column.name())
+                                : Expr.Name.of(column.relation(), column.name())))
+                .toList();
+        if (Set.copyOf(columns).size() < columns.size()) {
+            throw SqlErrors.notAsInPostgres("A star over USING and two columns of one name", "name the columns");
+        }
+        return select.withItems(select.items().stream()
+                .flatMap(item -> item.equals(star) ? columns.stream() : Stream.of(item))
+                .toList());
+    }
+
+    /** Short reads find the latest rows only if nulls come last. That is the same order where the key has none. */
+    private Order sortKey(Order key, Select select, List<Term> values, Namespace names) {
+        if (dialect == SqlDialect.DUCKDB) {
+            return new Order(expressions.translate(key.value(), names).expr(), key.descending(), key.nullsFirst());
+        }
+        List<Item> items = select.items();
+        boolean hasStars = items.stream().anyMatch(item -> hasStar(item.value()));
+        OptionalInt ordinal = Exprs.ordinal(key.value(), items.size());
+        int place = ordinal.orElse(-1);
+        for (int index = 0; index < items.size() && place < 0; index++) {
+            boolean isSame = key.value() instanceof Expr.Name(List<String> path)
+                    ? path.size() == 1 && Identifiers.same(items.get(index).name(), path.getFirst())
+                    : key.value().equals(items.get(index).value()) && !(key.value() instanceof Expr.Literal);
+            place = isSame ? index : -1;
+        }
+        Term own = expressions.translate(key.value(), names);
+        Term value = place < 0 ? own : values.get(place);
+        Expr written = place < 0 ? key.value() : items.get(place).value();
+        boolean hasNoNulls = key.nullsFirst()
+                && select.groupBy().isPlain()
+                && !(hasStars && ordinal.isPresent())
+                && items.stream().allMatch(item -> !hasStar(item.value()) || isPlainStar(item.value()))
+                && (expressions.isNeverNull(value, names) || isCompared(written, select.where()));
+        // By its number, a key cannot be taken for a label that is named after one of its columns.
+        boolean isNumbered =
+                place >= 0 && !hasStars && !(key.value() instanceof Expr.Name) && select.distinctOn() == null;
+        return new Order(
+                isNumbered ? Expr.Literal.of(place + 1L) : own.expr(),
+                key.descending(),
+                key.nullsFirst() && !hasNoNulls);
+    }
+
+    private static boolean isCompared(Expr column, @Nullable Expr where) {
+        return column instanceof Expr.Name
+                && Exprs.conjuncts(where).stream()
+                        .anyMatch(
+                                condition -> condition instanceof Expr.Operation(Operator operator, List<Expr> operands)
+                                        && (operator.isComparison() || operator == Operator.IS_NOT_NULL)
+                                        && operands.getFirst().equals(column));
+    }
+
+    private List<Column> outputs(Select select, List<Term> values, Namespace names) {
+        List<Column> columns = new ArrayList<>();
+        for (int index = 0; index < values.size(); index++) {
+            Item item = select.items().get(index);
+            if (item.value() instanceof Expr.Star star && isPlainStar(star)) {
+                names.from().stream()
+                        .filter(column -> star.relation().isEmpty()
+                                ? !column.isHidden()
+                                : column.isOf(star.relation())
+                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name())))
+                        .filter(column -> star.exclude().stream()
+                                .noneMatch(name -> column.isNamed(name.path().getLast())))
+                        .forEach(columns::add);
+            } else if (hasStar(item.value())) {
+                columns.addAll(bound(Select.of(List.of(item), stub(names.from()), null)));
+            } else {
+                columns.add(new Column(item.columnName(), values.get(index)));
+            }
+        }
+        if (!select.groupBy().isPlain()) {
+            columns.replaceAll(column -> new Column(
+                    column.name(), column.value().referredToAs(column.value().expr(), true)));
+        }
+        return columns;
+    }
+
+    private static boolean isPlainStar(Expr expr) {
+        return expr instanceof Expr.Star star
+                && !star.columns()
+                && star.replace().isEmpty()
+                && star.rename().isEmpty();
+    }
+
+    static boolean hasStar(Expr expr) {
+        return expr instanceof Expr.Star || expr.children().stream().anyMatch(Blocks::hasStar);
+    }
+
+    private From relation(Relation relation, @Nullable Namespace outer) {
+        Namespace outside = new Namespace(Columns.NONE, outer);
+        return switch (relation) {
+            case Relation.None _ -> new From(relation, Columns.NONE);
+            case Relation.Table table -> new From(table, named(columnsOf(table.name()), table.alias()));
+            case Relation.Derived(Query query, Relation.Alias alias) -> {
+                Block block = translate(query, outer);
+                yield new From(new Relation.Derived(block.query(), alias), named(block.columns(), alias));
+            }
+            case Relation.Values values -> values(values, outside);
+            case Relation.TableFunction function -> function(function, outside);
+            case Relation.Join join -> join(join, outer);
+            case Relation.Pivot pivot -> {
+                From source = relation(pivot.source(), outer);
+                Namespace names = new Namespace(source.columns(), outer);
+                Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(
+                        expr -> expressions.translate(expr, names).expr());
+                Columns columns = new Columns(() -> bound(Select.of(
+                        List.of(Item.of(Expr.Star.ALL)),
+                        withSource(own, stub(source.columns().list())),
+                        null)));
+                yield new From(
+                        withSource(own, source.relation()),
+                        named(columns, Relation.Alias.of(pivot.alias().name())));
+            }
+        };
+    }
+
+    private static Relation withSource(Relation.Pivot pivot, Relation source) {
+        return new Relation.Pivot(
+                source,
+                pivot.aggregates(),
+                pivot.valueNames(),
+                pivot.axes(),
+                pivot.groups(),
+                pivot.includeNulls(),
+                pivot.alias());
+    }
+
+    private Columns columnsOf(String name) {
+        Columns cte = ctes.get(name);
+        return cte != null
+                ? cte
+                : new Columns(() -> switch (catalog.table(name).orElse(null)) {
+                    case null -> List.of();
+                    case Translator.Defined(Query query, Translator.Catalog own) ->
+                        new Blocks(terms, own, SqlDialect.POSTGRES)
+                                .translate(query, null)
+                                .columns()
+                                .list();
+                    case Translator.Stored stored ->
+                        Stream.concat(
+                                        stored.columns().stream().map(field -> {
+                                            Term value = column(field.name(), field.sqlType())
+                                                    .value();
+                                            return new Column(
+                                                    field.name(),
+                                                    stored.notNull().contains(field.name())
+                                                            ? value.neverNull()
+                                                            : value);
+                                        }),
+                                        hidden.stream())
+                                .toList();
+                });
+    }
+
+    private From values(Relation.Values values, Namespace names) {
+        List<List<Term>> rows = values.rows().stream()
+                .map(row -> row.stream()
+                        .map(value -> expressions.translate(value, names))
+                        .toList())
+                .toList();
+        Columns columns = new Columns(() -> IntStream.range(
+                        0, rows.stream().mapToInt(List::size).min().orElse(0))
+                .mapToObj(index -> new Column(
+                        "col" + index,
+                        terms.anyOf(rows.stream().map(row -> row.get(index)).toList())))
+                .toList());
+        return new From(
+                new Relation.Values(
+                        rows.stream()
+                                .map(row -> row.stream().map(Term::expr).toList())
+                                .toList(),
+                        values.alias()),
+                named(columns, values.alias()));
+    }
+
+    private From function(Relation.TableFunction function, Namespace names) {
+        List<Term> given = function.call().arguments().stream()
+                .map(argument -> expressions.translate(argument.value(), names))
+                .toList();
+        String name = function.call().name();
+        boolean isSeries = name.equals("generate_series") || name.equals("range");
+        List<Term> operands = dialect == SqlDialect.POSTGRES && name.equals("generate_series")
+                ? new Calls(terms).seriesBounds(given)
+                : given;
+        Expr.Call call = Calls.withOperands(function.call(), operands);
+        Columns columns = new Columns(() -> {
+            List<Column> own = new ArrayList<>();
+            if (isSeries || name.equals("unnest")) {
+                Term value = terms.over(isSeries ? Expr.Call.of("unnest", call) : call, operands);
+                own.add(new Column(name, isSeries ? terms.asNumberOf(value, operands) : value));
+            } else {
+                Relation any = new Relation.TableFunction(
+                        Expr.Call.of(name, Expr.Literal.of("{}")), false, Relation.Alias.of(""));
+                own.addAll(bound(Select.of(List.of(Item.of(Expr.Star.ALL)), any, null)));
+            }
+            if (function.withOrdinality()) {
+                own.add(column("ordinality", "BIGINT"));
+            }
+            return own;
+        });
+        return new From(
+                new Relation.TableFunction(call, function.withOrdinality(), function.alias()),
+                named(columns, function.alias().orNamed(name)));
+    }
+
+    private From join(Relation.Join join, @Nullable Namespace outer) {
+        From left = relation(join.left(), outer);
+        From right = relation(join.right(), new Namespace(left.columns(), outer));
+        Columns both = new Columns(
+                () -> joined(join, left.columns().list(), right.columns().list()));
+        Namespace names = new Namespace(both, outer);
+        Expr on = Exprs.mapNullable(
+                join.on(), condition -> expressions.translate(condition, names).expr());
+        boolean onlyFilters = join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI;
+        return new From(
+                new Relation.Join(left.relation(), right.relation(), join.type(), join.match(), on, join.using()),
+                onlyFilters ? left.columns() : both);
+    }
+
+    /** A column of USING comes first in PostgreSQL, and where its left side does in DuckDB. Both sides can still be named with their tables. */
+    private List<Column> joined(Relation.Join join, List<Column> left, List<Column> right) {
+        boolean isInner = join.type() == Relation.Join.Type.INNER && join.match() != Relation.Join.Match.POSITIONAL;
+        List<Column> columns = new ArrayList<>();
+        List<Column> shared = new ArrayList<>();
+        List<Column> rest = new ArrayList<>(right);
+        for (Column column : left) {
+            Optional<Column> twin = rest.stream()
+                    .filter(other -> !column.isHidden() && !other.isHidden() && other.isNamed(column.name()))
+                    .filter(_ -> join.match() == Relation.Join.Match.NATURAL
+                            || join.using().stream().anyMatch(column::isNamed))
+                    .findFirst();
+            twin.ifPresent(other -> {
+                rest.set(rest.indexOf(other), other.hidden());
+                Term merged = switch (join.type()) {
+                    case FULL -> terms.anyOf(List.of(column.value(), other.value()));
+                    case RIGHT -> other.value();
+                    default -> column.value();
+                };
+                shared.add(new Column(column.name(), terms.asNumberOf(merged, List.of(column.value(), other.value()))));
+                columns.add(shared.getLast());
+            });
+            columns.add(twin.isPresent() ? column.hidden() : column);
+        }
+        columns.addAll(rest);
+        if (dialect == SqlDialect.POSTGRES) {
+            List<String> using = join.using().stream().map(Identifiers::fold).toList();
+            columns.sort(Comparator.comparingInt(
+                    column -> shared.contains(column) ? using.indexOf(Identifiers.fold(column.name())) : using.size()));
+        }
+        columns.replaceAll(column -> new Column(
+                column.relation(),
+                column.name(),
+                column.value().referredToAs(column.value().expr(), !isInner),
+                column.isHidden()));
+        return columns;
+    }
+
+    private Columns named(Columns columns, Relation.Alias alias) {
+        return new Columns(() -> {
+            List<Column> named = new ArrayList<>();
+            for (Column column : columns.list()) {
+                String name =
+                        named.size() < alias.columns().size() ? alias.columns().get(named.size()) : column.name();
+                boolean isHidden = hidden.contains(column);
+                Term value = column.value().referredToAs(Expr.Name.of(name), false);
+                named.add(new Column(alias.name(), name, value, isHidden));
+            }
+            return named;
+        });
+    }
+
+    /** The columns of what PostgreSQL lacks, and only DuckDB can list. */
+    private List<Column> bound(Select select) {
+        List<ResultColumn> found = terms.bind(Query.of(select));
+        return found.stream()
+                .map(column -> column(column.name(), column.sqlType()))
+                .toList();
+    }
+
+    private static Relation stub(List<Column> columns) {
+        List<Item> items = columns.stream()
+                .filter(column ->
+                        !column.isHidden() && !column.value().sqlType().isEmpty())
+                .map(column ->
+                        new Item(Expr.Cast.of(Expr.Literal.NULL, column.value().sqlType()), column.name()))
+                .toList();
+        return Terms.row(items, columns.isEmpty() ? "" : columns.getFirst().relation());
+    }
+
+    private static Column column(String name, String sqlType) {
+        return new Column(name, Term.of(Expr.Name.of(name), sqlType));
+    }
+}

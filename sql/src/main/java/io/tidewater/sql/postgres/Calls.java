@@ -1,0 +1,257 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.plan.Functions;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The rules for functions and operators that do not fit {@link Overloads}: those with any number of operands, and aggregates. */
+final class Calls {
+    /** With more places, a product of {@link Conversions#ANY_SCALE} would soon overflow. */
+    private static final int MAX_PRODUCT_SCALE = 24;
+
+    private static final int MAX_EXACT_SCALE = 12;
+
+    private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9]\\d?)\\$)?(.?)");
+
+    private final Terms terms;
+    private final Conversions conversions;
+
+    Calls(Terms terms) {
+        this.terms = terms;
+        conversions = new Conversions(terms);
+    }
+
+    /** The operands are the call's children: its arguments, then its sort keys and its filter. */
+    Term translate(Expr.Call call, List<Term> operands) {
+        if (Functions.isAggregate(call)) {
+            return aggregate(call, operands);
+        }
+        Term plain = terms.over(call, operands);
+        if (operands.size() != call.arguments().size()
+                || call.arguments().stream()
+                        .anyMatch(argument -> !argument.name().isEmpty())) {
+            return plain;
+        }
+        return switch (call.name()) {
+            case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
+            case "row" -> plain.asRowOf(operands);
+            case "greatest", "least" -> terms.asNumberOf(call(call, conversions.withCommonScale(operands)), operands);
+            case "abs", "@" -> terms.asNumberOf(plain, operands);
+            case "nullif" -> operands.size() == 2 ? nullIf(plain, operands) : plain;
+            case "json_object", "to_json", "row_to_json", "array_to_json" ->
+                Overloads.apply(call.name(), operands, terms)
+                        .orElseGet(() -> call(
+                                call, operands.stream().map(conversions::toJson).toList()));
+            case "concat", "concat_ws" ->
+                call(call, operands.stream().map(this::shown).toList()).withKind(Kind.TEXT);
+            case "||" -> operands.size() == 2 ? joined(call, operands) : plain;
+            case "format" -> operands.isEmpty() ? plain : format(operands);
+            case "generate_series" ->
+                terms.asNumberOf(terms.fill("unnest($1)", call(call, seriesBounds(operands))), operands);
+            case "score" -> plain.neverNull();
+            default -> {
+                Term found = Overloads.apply(call.name(), operands, terms).orElse(plain);
+                if (found.equals(plain) && !Functions.exists(call.name())) {
+                    throw SqlErrors.invalid("The function %s does not exist for arguments of these types", call.name());
+                }
+                yield found;
+            }
+        };
+    }
+
+    Term translate(Expr.Window window, List<Term> operands) {
+        return summary(
+                window.call(),
+                call -> new Expr.Window(call, window.nulls(), window.partitionBy(), window.orderBy(), window.frame()),
+                operands);
+    }
+
+    private Term aggregate(Expr.Call call, List<Term> operands) {
+        // DuckDB would interpolate in the values' own type.
+        if (call.name().equals("quantile_cont")
+                && call.arguments().size() == 1
+                && call.orderBy().size() == 1
+                && terms.require(operands.get(1)).isNumber()) {
+            List<Term> changed = new ArrayList<>(operands);
+            changed.set(1, terms.cast(operands.get(1), "DOUBLE"));
+            Iterator<Term> next = changed.iterator();
+            return terms.over(call.mapChildren(_ -> next.next().expr()), changed);
+        }
+        Term term = summary(call, same -> same, operands);
+        return call.name().startsWith("count") && !call.name().contains("if") ? term.neverNull() : term;
+    }
+
+    /** An aggregate or a window function. {@code placed} puts a call in its place, over the same rows. */
+    private Term summary(Expr.Call call, Function<Expr.Call, Expr> placed, List<Term> operands) {
+        Function<String, Term> named = name -> terms.over(
+                placed.apply(new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),
+                operands);
+        Term own = named.apply(call.name());
+        return switch (call.name()) {
+            // Where the values have no spread, DuckDB gives NaN.
+            case "corr" ->
+                terms.fill(
+                        "CASE WHEN $2 <> 0 AND $3 <> 0 THEN $1 END",
+                        own,
+                        named.apply("regr_sxx"),
+                        named.apply("regr_syy"));
+            case "regr_slope", "regr_intercept" ->
+                terms.fill(
+                        "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
+            default -> withKindOf(call, own, operands);
+        };
+    }
+
+    /** The value is the same in both, but its type may not be. */
+    private Term withKindOf(Expr.Call call, Term term, List<Term> operands) {
+        if (call.arguments().isEmpty()) {
+            return term;
+        }
+        Term first = operands.getFirst();
+        return term.withKind(() -> switch (call.name()) {
+            case "sum" ->
+                switch (first.kind()) {
+                    case INT4 -> Kind.INT8;
+                    case INT8, NUMERIC -> Kind.NUMERIC;
+                    case FLOAT4, FLOAT8 -> first.kind();
+                    default -> term.kind();
+                };
+            case "avg", "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp" ->
+                first.kind().compareTo(Kind.NUMERIC) <= 0 ? Kind.NUMERIC : term.kind();
+            case "min", "max", "any_value", "first_value", "last_value", "nth_value", "lag", "lead" ->
+                first.kind().isNumber() && Kind.of(term.sqlType()) != Kind.ARRAY ? first.kind() : term.kind();
+            case "ntile" -> Kind.INT4;
+            default -> term.kind();
+        });
+    }
+
+    private Term arithmetic(Expr.Call call, List<Term> operands) {
+        if (operands.size() != 2) {
+            return terms.asNumberOf(call(call, operands), operands);
+        }
+        Term left = operands.getFirst();
+        Term right = operands.getLast();
+        boolean divides = call.name().equals("/");
+        Kind kind = terms.require(left).with(terms.require(right));
+        if (divides && kind == Kind.UNKNOWN) {
+            return terms.fill("$1 // $2", operands);
+        }
+        if (!kind.isNumber()) {
+            return Overloads.apply(call.name(), operands, terms).orElseGet(() -> call(call, operands));
+        }
+        int places =
+                divides && kind == Kind.NUMERIC ? Math.max(Conversions.scaleOf(left), Conversions.scaleOf(right)) : 0;
+        if (places > 0 && places <= MAX_EXACT_SCALE && isExact(left) && isExact(right)) {
+            // A DOUBLE holds whole numbers exactly, so only the quotient is rounded: 0.3 / 0.1 is 3.
+            return terms.fill("$1 // $2", shifted(left, places), shifted(right, places))
+                    .withKind(kind);
+        }
+        if (kind == Kind.FLOAT4
+                && Stream.of(left, right).anyMatch(side -> side.kind().compareTo(Kind.NUMERIC) <= 0)) {
+            kind = Kind.FLOAT8;
+            left = terms.cast(left, "DOUBLE");
+        } else if ((divides && !kind.isWhole() && kind != Kind.FLOAT4)
+                || (call.name().equals("*") && kind == Kind.NUMERIC && overflows(left, right))) {
+            left = terms.cast(left, "DOUBLE");
+        }
+        // DuckDB's // divides in its operands' type, and fails on a zero.
+        return (divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right))).withKind(kind);
+    }
+
+    private boolean isExact(Term value) {
+        return value.kind().isWhole()
+                || (value.kind() == Kind.NUMERIC && value.sqlType().matches("DECIMAL.*|.*INT(EGER)?"));
+    }
+
+    private Term shifted(Term value, int places) {
+        String product = "CAST($1 AS DOUBLE) * 1e" + places;
+        return terms.fill(Conversions.scaleOf(value) == 0 ? product : "round(%s)".formatted(product), value);
+    }
+
+    private static boolean overflows(Term left, Term right) {
+        return Conversions.scaleOf(left) + Conversions.scaleOf(right) > MAX_PRODUCT_SCALE;
+    }
+
+    /** It has the type of its first operand, but compares the two as {@code =} does. */
+    private Term nullIf(Term plain, List<Term> operands) {
+        List<Term> compared = conversions.comparable(operands);
+        return compared.equals(operands)
+                ? terms.asNumberOf(plain, operands)
+                : terms.asNumberOf(
+                        terms.fill(
+                                "CASE WHEN $2 = $3 THEN NULL ELSE $1 END",
+                                operands.getFirst(),
+                                compared.getFirst(),
+                                compared.getLast()),
+                        operands);
+    }
+
+    /** A series of dates is one of instants. */
+    List<Term> seriesBounds(List<Term> operands) {
+        boolean isLocal = operands.stream().anyMatch(operand -> operand.kind() == Kind.TIMESTAMP);
+        return operands.stream()
+                .map(operand -> operand.kind() == Kind.DATE && !isLocal ? terms.cast(operand, "TIMESTAMPTZ") : operand)
+                .toList();
+    }
+
+    private Term joined(Expr.Call call, List<Term> operands) {
+        List<Kind> kinds = operands.stream().map(terms::require).toList();
+        if (kinds.contains(Kind.ARRAY)) {
+            return Overloads.apply("||", operands, terms).orElseGet(() -> call(call, operands));
+        }
+        return kinds.contains(Kind.BYTEA) && !kinds.contains(Kind.TEXT)
+                ? call(call, operands)
+                : call(call, operands.stream().map(conversions::toText).toList());
+    }
+
+    /** As a type's output function spells it, which for a boolean is not its cast. */
+    private Term shown(Term value) {
+        return terms.require(value) == Kind.BOOL
+                ? terms.fill("left(CAST($1 AS TEXT), 1)", value)
+                : conversions.toText(value);
+    }
+
+    private Term format(List<Term> operands) {
+        String format = operands.getFirst().string();
+        if (format == null || (format.contains("{") && !format.contains("%") && operands.size() > 1)) {
+            throw SqlErrors.notAsInPostgres("format without a constant that has %s", "use concat or printf");
+        }
+        List<Term> parts = new ArrayList<>();
+        Matcher specifier = SPECIFIER.matcher(format);
+        int copied = 0;
+        int next = 1;
+        while (specifier.find()) {
+            parts.add(terms.string(format.substring(copied, specifier.start())));
+            copied = specifier.end();
+            next = specifier.group(1) == null ? next : Integer.parseInt(specifier.group(1));
+            if (specifier.group().equals("%%")) {
+                parts.add(terms.string("%"));
+            } else if (specifier.group(2).equals("s") && next < operands.size()) {
+                parts.add(shown(operands.get(next++)));
+            } else {
+                throw SqlErrors.notAsInPostgres("format with " + specifier.group(), "give a value for each %s");
+            }
+        }
+        parts.add(terms.string(format.substring(copied)));
+        return call(Expr.Call.of("concat"), parts).withKind(Kind.TEXT);
+    }
+
+    private Term call(Expr.Call call, List<Term> arguments) {
+        return terms.over(
+                Expr.Call.of(call.name(), arguments.stream().map(Term::expr).toArray(Expr[]::new)), arguments);
+    }
+
+    /** The call with these for its arguments, under the same names. */
+    static Expr.Call withOperands(Expr.Call call, List<Term> arguments) {
+        Iterator<Term> next = arguments.iterator();
+        return call.withArguments(Item.map(call.arguments(), _ -> next.next().expr()));
+    }
+}

@@ -1,0 +1,196 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.TypeNames;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's casts. The port reads a string that is cast, so here it is left alone. */
+final class Conversions {
+    /** What stands for a {@code numeric} whose scale only its value tells. */
+    static final String ANY_SCALE = "DECIMAL(38,18)";
+
+    private static final Pattern NUMBER =
+            Pattern.compile("[-+]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?");
+
+    private final Terms terms;
+
+    Conversions(Terms terms) {
+        this.terms = terms;
+    }
+
+    Term cast(Term value, String type) {
+        Kind target = Kind.of(type);
+        int size = type.indexOf('(');
+        boolean isDay = target == Kind.DATE || target == Kind.TIMESTAMP || target == Kind.TIMESTAMPTZ;
+        if (isDay && String.valueOf(value.string()).matches("(?s)\\s*\\d\\d?[-/].*")) {
+            throw SqlErrors.notAsInPostgres("A date that does not start with its year", "write it as YYYY-MM-DD");
+        }
+        return switch (target) {
+            case NUMERIC ->
+                type.equalsIgnoreCase("decimal") || type.equalsIgnoreCase("numeric")
+                        ? toNumeric(value)
+                        : terms.cast(size < 0 ? value : digits(value), type);
+            // DuckDB rounds a DOUBLE's half to the even number.
+            case INT4, INT8 -> terms.cast(isInexact(value) ? terms.fill("round($1)", value) : value, type);
+            case TEXT -> {
+                Term text = terms.cast(toText(value), "TEXT");
+                yield size < 0
+                        ? text
+                        : terms.fill(
+                                        "left($1, $2)",
+                                        text,
+                                        terms.literal(new Expr.Literal(
+                                                Expr.Literal.Kind.INTEGER,
+                                                type.substring(size + 1, type.length() - 1))))
+                                .withKind(Kind.TEXT);
+            }
+            case BYTEA ->
+                type.equalsIgnoreCase("bytea") && isText(value)
+                        ? terms.fill("pg_bytea($1)", value)
+                        : terms.cast(value, type);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, BOOL ->
+                terms.cast(
+                        isText(value)
+                                ? terms.fill(
+                                        "decode(pg_input($1, $2))",
+                                        value,
+                                        terms.string(target == Kind.BOOL ? "BOOLEAN" : target.name()))
+                                : value,
+                        type);
+            case ARRAY -> {
+                if (type.matches("(?i)(decimal|numeric)\\[]")) {
+                    // Its elements keep their scales if they have any.
+                    yield value.sqlType().startsWith("DECIMAL") ? value : terms.cast(value, ANY_SCALE + "[]");
+                }
+                yield terms.cast(value, type);
+            }
+            default -> terms.cast(value, type);
+        };
+    }
+
+    /** A cast to a {@code numeric} without a scale. */
+    Term toNumeric(Term value) {
+        String string = value.string();
+        if (string != null && NUMBER.matcher(string.strip()).matches()) {
+            return terms.exact(new BigDecimal(string.strip()));
+        }
+        Kind kind = terms.require(value);
+        if (value.expr() instanceof Expr.Parameter) {
+            // Its value is a decimal, which brings its own scale.
+            return value.withKind(Kind.NUMERIC);
+        }
+        if (kind.isWhole()
+                || kind == Kind.BOOL
+                || (kind == Kind.NUMERIC && value.sqlType().endsWith("INT"))) {
+            // With fewer digits, DuckDB would compute in 64 bits and overflow.
+            return terms.cast(value, value.sqlType().equals("HUGEINT") ? "DECIMAL(38,0)" : "DECIMAL(19,0)");
+        }
+        return kind == Kind.NUMERIC && !isInexact(value) ? value : terms.cast(digits(value), ANY_SCALE);
+    }
+
+    /** The value, or for one in floating point the digits that PostgreSQL keeps of it. */
+    private Term digits(Term value) {
+        Kind kind = terms.require(value);
+        if (kind == Kind.FLOAT4) {
+            return terms.fill("printf('%.6g', CAST($1 AS DOUBLE))", value);
+        }
+        return kind == Kind.FLOAT8 || isInexact(value)
+                ? terms.fill("printf('%.15g', CAST($1 AS DOUBLE))", value)
+                : value;
+    }
+
+    /** The value, or its text if DuckDB would spell it otherwise. */
+    Term toText(Term value) {
+        return switch (terms.require(value)) {
+            case FLOAT4 -> terms.fill("pg_text(CAST($1 AS REAL))", value);
+            case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
+            case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
+            case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
+            case NUMERIC -> {
+                if (isInexact(value)) {
+                    yield terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
+                }
+                yield value.sqlType().equals(ANY_SCALE)
+                        ? terms.fill("rtrim(rtrim(CAST($1 AS TEXT), '0'), '.')", value)
+                        : value;
+            }
+            case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
+            case OTHER -> {
+                if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {
+                    throw SqlErrors.notAsInPostgres("A row as text", "use concat_ws");
+                }
+                yield value;
+            }
+            default -> value;
+        };
+    }
+
+    /** A REAL meets any other number as a DOUBLE, where DuckDB would round that number to a REAL. */
+    List<Term> comparable(List<Term> operands) {
+        boolean hasReal = operands.stream()
+                .anyMatch(operand -> (!operand.traits().isConstant() || operand.expr() instanceof Expr.Cast)
+                        && operand.kind() == Kind.FLOAT4);
+        return hasReal && operands.stream().anyMatch(operand -> operand.kind().compareTo(Kind.NUMERIC) <= 0)
+                ? operands.stream()
+                        .map(operand -> operand.kind() == Kind.FLOAT4 ? terms.cast(operand, "DOUBLE") : operand)
+                        .toList()
+                : operands;
+    }
+
+    /** The value, or its text if DuckDB would spell it otherwise in JSON. */
+    Term toJson(Term value) {
+        return switch (terms.require(value)) {
+            case TIMESTAMP -> terms.fill("replace(CAST($1 AS TEXT), ' ', 'T')", value);
+            case TIMESTAMPTZ -> terms.fill("replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00')", value);
+            case INTERVAL, BYTEA -> toText(value);
+            case ARRAY, OTHER -> {
+                if (value.sqlType().matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB)\\b.*")) {
+                    throw SqlErrors.notAsInPostgres(
+                            "JSON of a row or an array with times or bytes", "use json_build_object");
+                }
+                yield value;
+            }
+            default -> value;
+        };
+    }
+
+    /** Where DuckDB takes one of several decimals, and their digits pass 38, it would round those with more places. */
+    List<Term> withCommonScale(List<Term> values) {
+        if (Terms.common(values) != Kind.NUMERIC) {
+            return values;
+        }
+        int scale = values.stream().mapToInt(Conversions::scaleOf).max().orElse(0);
+        return values.stream()
+                .map(value -> value.kind() == Kind.NUMERIC
+                                && value.sqlType().startsWith("DECIMAL")
+                                && scaleOf(value) < scale
+                                && decimalOf(value).precision() - scaleOf(value) + scale > 38
+                        ? terms.cast(value, "DECIMAL(38,%d)".formatted(scale))
+                        : value)
+                .toList();
+    }
+
+    /** 0 for all but decimals. */
+    static int scaleOf(Term value) {
+        return value.kind() == Kind.NUMERIC && value.sqlType().startsWith("DECIMAL")
+                ? decimalOf(value).scale()
+                : 0;
+    }
+
+    private static ColumnType decimalOf(Term value) {
+        return TypeNames.stored(value.sqlType()).orElseThrow();
+    }
+
+    /** Whether it is a {@code numeric} that DuckDB computes as a DOUBLE, as a quotient or an average is. */
+    boolean isInexact(Term value) {
+        return terms.require(value) == Kind.NUMERIC && value.sqlType().equals("DOUBLE");
+    }
+
+    private boolean isText(Term value) {
+        return terms.require(value) == Kind.TEXT;
+    }
+}

@@ -1,0 +1,192 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.sql.tree.SqlErrors;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Translates expressions, the operands first. In DuckDB's dialect it changes nothing, and only finds their types. */
+final class Expressions {
+    private static final Pattern TAKES_LIST = Pattern.compile("unnest|len|(list|array)_.*");
+
+    private final Terms terms;
+    private final Blocks blocks;
+    private final boolean rewrites;
+    private final Conversions conversions;
+    private final Calls calls;
+    private final Operations operations;
+
+    Expressions(Terms terms, Blocks blocks, SqlDialect dialect) {
+        this.terms = terms;
+        this.blocks = blocks;
+        rewrites = dialect == SqlDialect.POSTGRES;
+        conversions = new Conversions(terms);
+        calls = new Calls(terms);
+        operations = new Operations(terms);
+    }
+
+    /** A whole item of a SELECT. */
+    Term item(Expr expr, Namespace names) {
+        if (rewrites && Exprs.isCall(expr, "regexp_matches")) {
+            throw SqlErrors.notAsInPostgres("regexp_matches", "use ~, or substring(text FROM pattern)");
+        }
+        return translate(expr, names);
+    }
+
+    Term translate(Expr expr, Namespace names) {
+        return switch (expr) {
+            case Expr.Name name -> column(name, names);
+            case Expr.Positional(int index) ->
+                reference(
+                        expr,
+                        () -> names.from().stream()
+                                .filter(column -> !column.isHidden())
+                                .skip(index - 1L)
+                                .findFirst()
+                                .map(Namespace.Column::value));
+            case Expr.Literal literal -> literal(literal);
+            case Expr.Parameter _ -> Term.of(expr, expr.equals(Expr.Parameter.NOW) ? "TIMESTAMPTZ" : Term.NO_TYPE);
+            case Expr.Star _ ->
+                Term.of(expr.mapChildren(child -> translate(child, names).expr()), Term.NO_TYPE);
+            case Expr.Subquery subquery -> subquery(subquery, names);
+            default -> compound(expr, names, rewrites);
+        };
+    }
+
+    /** Whether a sort key is sure to have no nulls. */
+    boolean isNeverNull(Term key, Namespace names) {
+        return key.traits().isNeverNull()
+                || (key.expr() instanceof Expr.Name(List<String> path)
+                        && names.from().stream()
+                                .filter(column -> column.isNamed(path.getLast())
+                                        && (path.size() == 1 || (path.size() == 2 && column.isOf(path.getFirst()))))
+                                .findFirst()
+                                .filter(column -> column.value().traits().isNeverNull())
+                                .isPresent());
+    }
+
+    private Term column(Expr.Name name, Namespace names) {
+        List<String> path = name.path();
+        Supplier<Optional<Term>> column = names.lookUp(path);
+        if (path.size() == 1) {
+            return reference(name, () -> column.get().or(() -> wholeRow(name, names)));
+        }
+        Term struct = column(new Expr.Name(path.subList(0, path.size() - 1)), names);
+        return reference(
+                name,
+                () -> column.get()
+                        .or(() -> Optional.of(
+                                terms.fill("struct_extract($1, $2)", struct, terms.string(path.getLast())))));
+    }
+
+    private static Optional<Term> wholeRow(Expr.Name name, Namespace names) {
+        String fields = names.from().stream()
+                .filter(column -> column.isOf(name.path().getFirst()) && !column.isHidden())
+                .map(column ->
+                        Identifiers.quote(column.name()) + " " + column.value().sqlType())
+                .collect(Collectors.joining(", "));
+        return fields.isEmpty() ? Optional.empty() : Optional.of(Term.of(name, "STRUCT(%s)".formatted(fields)));
+    }
+
+    private static Term reference(Expr expr, Supplier<Optional<Term>> target) {
+        return new Term(
+                expr,
+                Term.Traits.VALUE,
+                () -> target.get().map(Term::sqlType).orElse(""),
+                () -> target.get()
+                        .map(found -> found.referredToAs(expr, true).kind())
+                        .orElse(Kind.INVALID));
+    }
+
+    /** An exponent makes a DOUBLE in DuckDB. It stays one where the digits would soon overflow a DECIMAL. */
+    private Term literal(Expr.Literal literal) {
+        if (rewrites
+                && literal.kind() == Expr.Literal.Kind.NUMERIC
+                && literal.text().matches("-?[\\d.]{1,18}[eE][-+]?\\d\\d?")) {
+            BigDecimal number = new BigDecimal(literal.text());
+            if (number.scale() <= 18 && number.precision() - number.scale() <= 18) {
+                return terms.exact(number);
+            }
+        }
+        return terms.literal(literal);
+    }
+
+    private Term subquery(Expr.Subquery subquery, Namespace names) {
+        Blocks.Block block = blocks.translate(subquery.query(), names);
+        Expr translated = subquery.withQuery(block.query()).mapChildren(child -> {
+            Term value = translate(child, names);
+            return rewrites
+                            && value.kind() == Kind.FLOAT4
+                            && !block.columns().list().isEmpty()
+                    ? conversions
+                            .comparable(List.of(
+                                    value, block.columns().list().getFirst().value()))
+                            .getFirst()
+                            .expr()
+                    : value.expr();
+        });
+        return subquery.form() == Expr.Subquery.Form.SCALAR
+                ? reference(
+                        translated,
+                        () -> block.columns().list().stream().findFirst().map(Namespace.Column::value))
+                : Term.of(translated, "BOOLEAN");
+    }
+
+    private Term compound(Expr expr, Namespace names, boolean isRewritten) {
+        List<Term> operands = new ArrayList<>();
+        boolean takesList = expr instanceof Expr.Call call
+                && TAKES_LIST.matcher(call.name()).matches();
+        Expr rebuilt = expr.mapChildren(child -> {
+            if (isLambda(child)) {
+                return lambda(child, names, operands);
+            }
+            // There generate_series can only be DuckDB's, which makes a list.
+            operands.add(
+                    takesList && Exprs.isCall(child, "generate_series")
+                            ? compound(child, names, false)
+                            : translate(child, names));
+            return operands.getLast().expr();
+        });
+        return rule(rebuilt, operands, isRewritten && expr.children().stream().noneMatch(Expressions::isLambda));
+    }
+
+    private Term rule(Expr expr, List<Term> operands, boolean isRewritten) {
+        if (!isRewritten) {
+            return terms.over(expr, operands);
+        }
+        return switch (expr) {
+            case Expr.Cast cast when !cast.orNull() -> conversions.cast(operands.getFirst(), cast.type());
+            case Expr.Call call -> calls.translate(call, operands);
+            case Expr.Window window -> calls.translate(window, operands);
+            case Expr.Operation operation -> operations.translate(operation.operator(), operands);
+            default -> terms.over(expr, operands);
+        };
+    }
+
+    /** PostgreSQL has no lambdas, so one stays as it is. The columns that it names are operands of its function. */
+    private Expr lambda(Expr lambda, Namespace names, List<Term> operands) {
+        List<String> own = lambda.nodes()
+                .filter(Expressions::isLambda)
+                .flatMap(inner -> inner.children().getFirst().nodes(Expr.Name.class))
+                .map(name -> name.path().getFirst())
+                .toList();
+        lambda.nodes()
+                .filter(node -> node instanceof Expr.Parameter
+                        || (node instanceof Expr.Name(List<String> path) && !own.contains(path.getFirst())))
+                .forEach(node -> operands.add(translate(node, names)));
+        return lambda;
+    }
+
+    private static boolean isLambda(Expr expr) {
+        return Exprs.isOperation(expr, Operator.LAMBDA);
+    }
+}

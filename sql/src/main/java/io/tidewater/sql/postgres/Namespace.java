@@ -1,0 +1,90 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.schema.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that a block's expressions can name: those of its FROM, then its own aliases, then those of enclosing blocks. */
+final class Namespace {
+    /**
+     * @param relation the alias of its table, or empty
+     * @param isHidden whether a bare star leaves it out
+     */
+    record Column(String relation, String name, Term value, boolean isHidden) {
+        Column(String name, Term value) {
+            this("", name, value, false);
+        }
+
+        Column hidden() {
+            return new Column(relation, name, value, true);
+        }
+
+        boolean isNamed(String other) {
+            return Identifiers.same(name, other);
+        }
+
+        boolean isOf(String alias) {
+            return Identifiers.same(relation, alias);
+        }
+    }
+
+    /** Columns that are listed when they are first needed, which for some relations takes a binding. */
+    static final class Columns {
+        static final Columns NONE = of(List.of());
+
+        private final Supplier<List<Column>> find;
+        private @Nullable List<Column> found;
+
+        Columns(Supplier<List<Column>> find) {
+            this.find = find;
+        }
+
+        static Columns of(List<Column> columns) {
+            Columns known = new Columns(() -> columns);
+            known.found = columns;
+            return known;
+        }
+
+        List<Column> list() {
+            if (found == null) {
+                found = find.get();
+            }
+            return found;
+        }
+    }
+
+    private final Columns from;
+    private final List<Column> aliases = new ArrayList<>();
+    private final @Nullable Namespace outer;
+
+    Namespace(Columns from, @Nullable Namespace outer) {
+        this.from = from;
+        this.outer = outer;
+    }
+
+    List<Column> from() {
+        return from.list();
+    }
+
+    void addAlias(String name, Term value) {
+        aliases.add(new Column(name, value));
+    }
+
+    /** Finds what the name means now, whenever it is asked. So an item never sees its own alias. */
+    Supplier<Optional<Term>> lookUp(List<String> path) {
+        int aliasCount = aliases.size();
+        Supplier<Optional<Term>> outside = outer == null ? Optional::empty : outer.lookUp(path);
+        return () -> from().stream()
+                .filter(column -> column.isNamed(path.getLast()))
+                .filter(column -> path.size() == 1 || (path.size() == 2 && column.isOf(path.getFirst())))
+                .findFirst()
+                .or(() -> aliases.subList(0, aliasCount).reversed().stream()
+                        .filter(alias -> path.size() == 1 && alias.isNamed(path.getFirst()))
+                        .findFirst())
+                .map(Column::value)
+                .or(outside);
+    }
+}

@@ -1,0 +1,131 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The rules for comparisons, CASE, and whatever else has syntax of its own. */
+final class Operations {
+    private static final int MAX_SPELLED_ROWS = 100;
+
+    private final Terms terms;
+    private final Conversions conversions;
+
+    Operations(Terms terms) {
+        this.terms = terms;
+        conversions = new Conversions(terms);
+    }
+
+    Term translate(Operator operator, List<Term> operands) {
+        return switch (operator) {
+            case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
+                compare(operator, operands.getFirst(), operands.getLast());
+            case BETWEEN, DISTINCT_FROM, NOT_DISTINCT_FROM ->
+                terms.operation(operator, conversions.comparable(operands));
+            case IN, NOT_IN -> among(operator, operands);
+            case IS_NULL, IS_NOT_NULL ->
+                operands.getFirst().fields().isEmpty()
+                        ? terms.operation(operator, operands)
+                        : all(
+                                Operator.AND,
+                                operands.getFirst().fields().stream()
+                                        .map(field -> terms.operation(operator, List.of(field)))
+                                        .toList());
+            case COALESCE ->
+                terms.asNumberOf(terms.operation(operator, conversions.withCommonScale(operands)), operands);
+            case CASE -> choice(operands);
+            case ELEMENT, SLICE -> subscript(operator, operands);
+            case ARROW -> Overloads.apply("->", operands, terms).orElseGet(() -> terms.operation(operator, operands));
+            default -> terms.operation(operator, operands);
+        };
+    }
+
+    /** In DuckDB a row's null is a value like any other, which equals another null and comes after all else. */
+    private Term compare(Operator operator, Term left, Term right) {
+        List<Term> lefts = left.fields();
+        List<Term> rights = right.fields();
+        if (lefts.isEmpty() || lefts.size() != rights.size()) {
+            return terms.operation(operator, conversions.comparable(List.of(left, right)))
+                    .withKind(Kind.BOOL);
+        }
+        if (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL) {
+            return all(
+                    operator == Operator.EQUAL ? Operator.AND : Operator.OR,
+                    IntStream.range(0, lefts.size())
+                            .mapToObj(index -> compare(operator, lefts.get(index), rights.get(index)))
+                            .toList());
+        }
+        Operator strictly =
+                operator == Operator.LESS || operator == Operator.AT_MOST ? Operator.LESS : Operator.GREATER;
+        Term rest = compare(operator, lefts.getLast(), rights.getLast());
+        for (int index = lefts.size() - 2; index >= 0; index--) {
+            Term tie = all(Operator.AND, List.of(compare(Operator.EQUAL, lefts.get(index), rights.get(index)), rest));
+            rest = all(Operator.OR, List.of(compare(strictly, lefts.get(index), rights.get(index)), tie));
+        }
+        return rest;
+    }
+
+    private Term among(Operator operator, List<Term> operands) {
+        Term value = operands.getFirst();
+        List<Term> list = operands.subList(1, operands.size());
+        boolean areRows = !value.fields().isEmpty()
+                && list.stream()
+                        .allMatch(row -> row.fields().size() == value.fields().size());
+        if (!areRows) {
+            return terms.operation(operator, list.size() == 1 ? conversions.comparable(operands) : operands);
+        }
+        Term any = all(
+                Operator.OR,
+                list.stream().map(row -> compare(Operator.EQUAL, value, row)).toList());
+        if (list.size() > MAX_SPELLED_ROWS) {
+            // The long form is slow, and is needed only where there is a null.
+            Term hasNull = all(
+                    Operator.OR,
+                    value.fields().stream()
+                            .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
+                            .toList());
+            boolean listsNull = list.stream()
+                    .flatMap(row -> row.fields().stream())
+                    .anyMatch(field -> field.expr().equals(Expr.Literal.NULL));
+            any = listsNull
+                    ? any
+                    : terms.fill("CASE WHEN $1 THEN NULL ELSE $2 END", hasNull, terms.operation(Operator.IN, operands));
+        }
+        return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
+    }
+
+    private Term all(Operator operator, List<Term> conditions) {
+        return conditions.size() == 1 ? conditions.getFirst() : terms.operation(operator, conditions);
+    }
+
+    private Term choice(List<Term> operands) {
+        List<Integer> places = IntStream.range(0, operands.size())
+                .filter(index -> index % 2 == 1 || index == operands.size() - 1)
+                .boxed()
+                .toList();
+        List<Term> results =
+                conversions.withCommonScale(places.stream().map(operands::get).toList());
+        List<Term> changed = new ArrayList<>(operands);
+        for (int index = 0; index < places.size(); index++) {
+            changed.set(places.get(index), results.get(index));
+        }
+        return terms.asNumberOf(terms.operation(Operator.CASE, changed), results);
+    }
+
+    /** DuckDB counts a negative subscript from the end. */
+    private Term subscript(Operator operator, List<Term> operands) {
+        List<Term> changed = new ArrayList<>(operands);
+        for (int index = 1; index < operands.size() && operands.size() <= 3; index++) {
+            Term place = operands.get(index);
+            if (!Overloads.isNatural(place)
+                    && !Exprs.isCall(place.expr(), "list_value")
+                    && terms.require(operands.getFirst()) == Kind.ARRAY) {
+                changed.set(index, terms.fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", place));
+            }
+        }
+        return terms.operation(operator, changed);
+    }
+}

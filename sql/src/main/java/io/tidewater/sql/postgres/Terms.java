@@ -1,0 +1,217 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.sql.plan.Functions;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * Builds one statement's terms from their operands. DuckDB's binder tells a term's type from one operation over its operands' types,
+ * so the answer never depends on the rest of the statement.
+ */
+final class Terms {
+    private static final long MAX_NODES = 2_000_000;
+    private static final int LONG_DIGITS = 18;
+
+    private final Function<Query, List<ResultColumn>> binder;
+    private final Function<String, Expr> templates;
+    private boolean lacksType;
+
+    /** The binder gives no columns for a query that is invalid. */
+    Terms(Function<Query, List<ResultColumn>> binder, Function<String, Expr> templates) {
+        this.binder = binder;
+        this.templates = templates;
+    }
+
+    /** Whether some rule needed a type and got none, which usually means that the statement is invalid. */
+    boolean lacksType() {
+        return lacksType;
+    }
+
+    /** For a rule whose choice changes the meaning. */
+    Kind require(Term term) {
+        lacksType |= term.kind() == Kind.INVALID;
+        return term.kind();
+    }
+
+    List<ResultColumn> bind(Query query) {
+        return binder.apply(query);
+    }
+
+    Term literal(Expr.Literal literal) {
+        Term plain = new Term(literal, Term.Traits.CONSTANT, () -> bind(literal, List.of()), null);
+        return switch (literal.kind()) {
+            case STRING -> new Term(literal, Term.Traits.CONSTANT, () -> "TEXT", () -> Kind.UNKNOWN);
+            case NULL_LITERAL -> plain.withKind(Kind.UNKNOWN);
+            case NUMERIC -> plain.withKind(Kind.NUMERIC);
+            case INTEGER ->
+                plain.withKind(() -> {
+                    int bits = new BigInteger(literal.text().replace("_", "")).bitLength();
+                    return bits < Integer.SIZE ? Kind.INT4 : bits < Long.SIZE ? Kind.INT8 : Kind.NUMERIC;
+                });
+            default -> plain;
+        };
+    }
+
+    Term string(String text) {
+        return literal(Expr.Literal.of(text));
+    }
+
+    /** A {@code numeric} with these digits. Only digits with a point are a decimal by themselves. */
+    Term exact(BigDecimal number) {
+        Term digits = literal(new Expr.Literal(Expr.Literal.Kind.NUMERIC, number.toPlainString()));
+        int length = number.precision() - number.scale();
+        return number.scale() > 0
+                ? digits
+                : cast(digits, "DECIMAL(%d,0)".formatted(Math.clamp(length, LONG_DIGITS + 1, 38)));
+    }
+
+    Term cast(Term value, String type) {
+        Term cast = over(Expr.Cast.of(value.expr(), type), List.of(value));
+        return Kind.of(type) == Kind.OTHER ? cast : cast.withKind(Kind.of(type));
+    }
+
+    Term operation(Operator operator, List<Term> operands) {
+        return over(
+                new Expr.Operation(operator, operands.stream().map(Term::expr).toList()), operands);
+    }
+
+    /** The template is SQL in DuckDB's dialect, with {@code $1} for the first operand. */
+    Term fill(String template, Term... operands) {
+        return fill(template, List.of(operands));
+    }
+
+    Term fill(String template, List<Term> operands) {
+        return over(
+                templates
+                        .apply(template)
+                        .rewrite(node -> node instanceof Expr.Parameter(int number)
+                                ? operands.get(number - 1).expr()
+                                : node),
+                operands);
+    }
+
+    /** A term for an expression that holds the very objects of its operands' expressions. */
+    Term over(Expr expr, List<Term> operands) {
+        Map<Expr, Term> byExpr = byExpr(operands);
+        Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        long nodes = 0;
+        boolean isConstant = true;
+        boolean isVolatile = false;
+        List<Expr> pending = new ArrayList<>(List.of(expr));
+        while (!pending.isEmpty()) {
+            Expr node = pending.removeLast();
+            Term operand = byExpr.get(node);
+            if (operand == null) {
+                nodes++;
+                isVolatile |= Functions.isVolatile(node);
+                isConstant &= Functions.isPerRowItself(node);
+                pending.addAll(node.children());
+            } else if (!seen.add(node) && operand.traits().isVolatile()) {
+                throw SqlErrors.notAsInPostgres("A random value in this place", "compute it in a subquery");
+            } else {
+                nodes += operand.traits().nodes();
+                isVolatile |= operand.traits().isVolatile();
+                isConstant &= operand.traits().isConstant();
+            }
+        }
+        if (nodes > MAX_NODES) {
+            throw SqlErrors.tooDeep();
+        }
+        return new Term(expr, new Term.Traits(nodes, isConstant, isVolatile, false), () -> bind(expr, operands), null);
+    }
+
+    /** One of several values, as a column of a UNION is. */
+    Term anyOf(List<Term> alternatives) {
+        if (alternatives.size() == 1) {
+            return alternatives.getFirst();
+        }
+        Term any = new Term(
+                Expr.Name.of(""),
+                Term.Traits.VALUE,
+                () -> {
+                    Map<String, Term> byType = new HashMap<>();
+                    alternatives.stream()
+                            .filter(term -> term.kind() != Kind.UNKNOWN)
+                            .forEach(term -> byType.putIfAbsent(term.sqlType(), term));
+                    return byType.size() > 1
+                            ? operation(Operator.COALESCE, List.copyOf(byType.values()))
+                                    .sqlType()
+                            : byType.keySet().stream().findAny().orElse("TEXT");
+                },
+                null);
+        return asNumberOf(any, alternatives);
+    }
+
+    /** If the operands are numbers, the term has the type that is common to them. */
+    Term asNumberOf(Term term, List<Term> operands) {
+        return term.withKind(() -> {
+            Kind common = common(operands);
+            return common.isNumber() ? common : term.kind();
+        });
+    }
+
+    static Kind common(List<Term> operands) {
+        return operands.stream().map(Term::kind).reduce(Kind.UNKNOWN, Kind::with);
+    }
+
+    private static Map<Expr, Term> byExpr(List<Term> operands) {
+        IdentityHashMap<Expr, Term> byExpr = new IdentityHashMap<>(operands.size());
+        operands.forEach(operand -> byExpr.put(operand.expr(), operand));
+        return byExpr;
+    }
+
+    /** Each operand but a constant becomes a column, since DuckDB folds a function of a NULL into a NULL without a type. */
+    private String bind(Expr expr, List<Term> operands) {
+        Map<Expr, Term> byExpr = byExpr(operands);
+        List<Item> columns = new ArrayList<>(List.of(Item.of(Expr.Literal.NULL)));
+        UnaryOperator<Expr> stub = new UnaryOperator<>() {
+            @Override
+            public Expr apply(Expr node) {
+                Term operand = byExpr.get(node);
+                if (operand == null) {
+                    return node.mapChildren(this);
+                }
+                if (operand.traits().isConstant()) {
+                    return node;
+                }
+                if (operand.sqlType().equals(Term.NO_TYPE)) {
+                    return Expr.Literal.NULL;
+                }
+                columns.add(new Item(Expr.Cast.of(Expr.Literal.NULL, operand.sqlType()), "operand " + columns.size()));
+                return Expr.Name.of(columns.getLast().name());
+            }
+        };
+        if (operands.stream()
+                .anyMatch(operand ->
+                        !operand.traits().isConstant() && operand.sqlType().isEmpty())) {
+            return "";
+        }
+        Item probe = Item.of(stub.apply(expr));
+        List<ResultColumn> found = bind(Query.of(Select.of(List.of(probe), row(columns, ""), null)));
+        if (found.size() == 1) {
+            return found.getFirst().sqlType();
+        }
+        return operands.stream().anyMatch(operand -> operand.sqlType().equals(Term.NO_TYPE)) ? Term.NO_TYPE : "";
+    }
+
+    static Relation row(List<Item> columns, String alias) {
+        return new Relation.Derived(Query.of(Select.of(columns, new Relation.None(), null)), Relation.Alias.of(alias));
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidewater.sql.postgres;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.cache.Memo;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.SqlPrinter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Turns a confined query in PostgreSQL's dialect into one that means the same to DuckDB. Any thread may call, and calls block. */
+public final class Translator {
+    private static final int CACHED = 4_096;
+    private static final int MAX_CACHED_CHARS = 1 << 10;
+
+    /** What a query's names stand for. */
+    public interface Catalog {
+        /** Empty for a CTE. */
+        Optional<Table> table(String name);
+
+        /** The dialect of the plain view whose definition this very object is. */
+        default Optional<SqlDialect> dialectOfView(Query block) {
+            return Optional.empty();
+        }
+
+        /** Throws DuckDB's error, if it has one for the translated query. */
+        void requireValid(Query query);
+    }
+
+    /** What a table or a materialized view is to the translation. */
+    public sealed interface Table {}
+
+    /** @param notNull the names of the columns that are never null */
+    public record Stored(List<ResultColumn> columns, Set<String> notNull) implements Table {}
+
+    /** A materialized view in PostgreSQL's dialect, whose columns have their types there. */
+    public record Defined(Query query, Catalog catalog) implements Table {}
+
+    private final Engine engine;
+    private final Parser parser;
+    private final Memo<String, Expr> templates = new Memo<>(CACHED);
+    private final Memo<String, List<ResultColumn>> bindings = new Memo<>(CACHED);
+
+    public Translator(Engine engine) {
+        this.engine = engine;
+        this.parser = new Parser(engine);
+    }
+
+    /** Whether this dialect has a rule for the function, be it one that DuckDB lacks. */
+    public static boolean knows(String function) {
+        return Overloads.has(function);
+    }
+
+    /** The dialect is that of the query itself. Its views have their own. */
+    public Query translate(Query query, SqlDialect dialect, Catalog catalog, Deadline deadline) {
+        Terms terms = new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline));
+        Query translated =
+                new Blocks(terms, catalog, dialect).translate(query, null).query();
+        if (terms.lacksType()) {
+            catalog.requireValid(translated);
+            throw SqlErrors.notAsInPostgres("An operand whose type is unclear", "cast it");
+        }
+        return translated;
+    }
+
+    private Expr parse(String template, Deadline deadline) {
+        return templates.get(
+                template,
+                deadline,
+                () -> ((Select) parser.parse("SELECT " + template, deadline).body())
+                        .items()
+                        .getFirst()
+                        .value());
+    }
+
+    private List<ResultColumn> bind(Query probe, Deadline deadline) {
+        String sql = SqlPrinter.print(probe);
+        Supplier<List<ResultColumn>> binding = () -> {
+            try {
+                return engine.describe(new Statement(sql, List.of(), Map.of()), deadline)
+                        .columns();
+            } catch (TidewaterException e) {
+                if (!QueryErrors.isDueToSql(e)) {
+                    throw e;
+                }
+                return List.of();
+            }
+        };
+        return sql.length() > MAX_CACHED_CHARS ? binding.get() : bindings.get(sql, deadline, binding);
+    }
+}

@@ -1,0 +1,232 @@
+package io.tidewater.sql.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.schema.Identifiers;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Restores, in the JSON of DuckDB's parser, what PostgreSQL tells apart and that parser does not: {@code float} from {@code real},
+ * {@code extract} from {@code date_part}, and DESC from DESC NULLS LAST. It also gives columns the names that they have there.
+ */
+final class PostgresSyntax {
+    private static final String NO_LABEL = "?column?";
+    private static final int SPELLING_BYTES = 40;
+    private static final int REAL_BITS = 24;
+    private static final Set<String> ONE_COLUMN_FUNCTIONS = Set.of("generate_series", "unnest");
+    private static final Map<String, String> TYPE_LABELS = Map.of(
+            "integer", "int4",
+            "bigint", "int8",
+            "smallint", "int2",
+            "float", "float4",
+            "double", "float8",
+            "decimal", "numeric",
+            "boolean", "bool",
+            "timestamp with time zone", "timestamptz",
+            "timestamp_s", "timestamp",
+            "timestamp_ms", "timestamp");
+
+    /** A weak label gives way to the type of a cast around it. */
+    private record Label(String text, boolean isStrong) {
+        static final Label NONE = new Label(NO_LABEL, false);
+    }
+
+    private final String sql;
+    private final byte[] bytes;
+
+    private PostgresSyntax(String sql) {
+        this.sql = sql;
+        bytes = sql.getBytes(UTF_8);
+    }
+
+    static void restore(JsonNode statement, String sql) {
+        new PostgresSyntax(sql).visit(statement, true);
+    }
+
+    /** @param isNamed false in an expression's subquery, where DuckDB would let a label hide a column of an enclosing block */
+    private void visit(JsonNode node, boolean isNamed) {
+        boolean isSubquery = node.path("class").asText().equals("SUBQUERY");
+        boolean isRelation = !node.has("class") && node.has("subquery");
+        node.forEach(child -> visit(child, isRelation || node.has("query_node") || (isNamed && !isSubquery)));
+        if (!(node instanceof ObjectNode object)) {
+            return;
+        }
+        switch (node.path("type").asText()) {
+            case "DESCENDING" -> {
+                if (node.path("null_order").asText().equals("ORDER_DEFAULT")) {
+                    object.put("null_order", "NULLS FIRST");
+                }
+            }
+            case "TYPE" -> restoreType(object);
+            case "FUNCTION" -> restoreFunction(object);
+            case "SELECT_NODE" ->
+                label(object, isNamed || !node.path("modifiers").isEmpty());
+            case "EXPRESSION_LIST" -> {
+                ArrayNode names = object.withArrayProperty("column_name_alias");
+                while (names.size() < node.path("values").path(0).size()) {
+                    names.add("column" + (names.size() + 1));
+                }
+            }
+            case "TABLE_FUNCTION" -> {
+                if (ONE_COLUMN_FUNCTIONS.contains(nameOf(node.path("function")))
+                        && !node.path("alias").asText().isEmpty()
+                        && node.path("column_name_alias").isEmpty()) {
+                    object.putArray("column_name_alias").add(node.path("alias").asText());
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void restoreType(ObjectNode type) {
+        String spelled = spelling(type);
+        int size = type.at("/children/0/literal/text").asInt(-1);
+        if (spelled.matches("(?s)float\\b.*")) {
+            type.put("type_name", size < 0 || size > REAL_BITS ? "DOUBLE" : "FLOAT");
+            type.remove("children");
+        } else if (spelled.matches("(?s)(n?char|character)\\b(?!\\s+varying).*")
+                || (spelled.startsWith("bpchar") && size > 0)) {
+            if (size > 1) {
+                throw SqlErrors.notAsInPostgres("A cast to char(n)", "cast to varchar(n), or use rpad");
+            }
+            type.put("type_name", "bpchar");
+            type.putArray("children")
+                    .addObject()
+                    .putObject("literal")
+                    .put("kind", "INTEGER")
+                    .put("text", "1");
+        } else if (spelled.matches(
+                "(?s)bit\\s*\\(.*|timestamptz\\s*\\(\\s*[0-5].*|timestamp\\s*\\(\\s*[1245].*|interval\\s*[(a-z].*")) {
+            throw SqlErrors.notAsInPostgres("A cast to " + spelled, "leave out the precision");
+        }
+    }
+
+    private void restoreFunction(ObjectNode call) {
+        String spelled = spelling(call);
+        String name = switch (nameOf(call)) {
+            case "date_part" -> spelled.startsWith("extract") ? "extract" : null;
+            case "regexp_full_match" -> spelled.matches("(?s)(not\\s+)?similar\\b.*") ? "similar_to" : null;
+            case "regexp_matches" ->
+                spelled.contains("regexp_matches") && !spelled.matches("(?s)!?~.*") ? null : "regexp_like";
+            default -> null;
+        };
+        if (name != null) {
+            call.put("is_operator", !name.equals("extract"));
+            call.putObject("qualified_name").putArray("path").add(name);
+        }
+    }
+
+    private void label(ObjectNode select, boolean isNamed) {
+        for (JsonNode item : select.path("select_list")) {
+            String given = item.path("alias").asText();
+            if (given.matches("(?i)[xob][\\p{XDigit}_]+")
+                    && sql.contains("0" + given)
+                    && spelling(item).equals("0")) {
+                // DuckDB reads 0x10 as 0 AS x10.
+                throw SqlErrors.notAsInPostgres("The number 0" + given, "write it in decimal");
+            } else if (!given.isEmpty()) {
+                boolean isQuoted = sql.contains(Identifiers.quote(given)) || sql.contains("'" + given + "'");
+                ((ObjectNode) item).put("alias", isQuoted ? given : Identifiers.fold(given));
+            } else if (isNamed && !item.path("class").asText().equals("COLUMN_REF") && !hasStar(item)) {
+                ((ObjectNode) item).put("alias", labelOf(item).text());
+            }
+        }
+    }
+
+    private static boolean hasStar(JsonNode node) {
+        return node.path("class").asText().equals("STAR")
+                || (!node.has("select_list") && node.valueStream().anyMatch(PostgresSyntax::hasStar));
+    }
+
+    private Label labelOf(JsonNode node) {
+        if (!node.path("alias").asText().isEmpty()) {
+            return new Label(node.path("alias").asText(), true);
+        }
+        return switch (node.path("type").asText()) {
+            case "COLUMN_REF" -> {
+                String name = ExprReader.texts(node.path("column_names")).getLast();
+                // No column can be named after the clock.
+                yield new Label(
+                        sql.contains(Identifiers.quote(name)) ? name : Identifiers.fold(name),
+                        !name.matches("(?i)current_(date|time|timestamp)|localtime(stamp)?"));
+            }
+            case "OPERATOR_CAST" -> labelOfCast(node);
+            case "CASE_EXPR" -> orElse(labelOf(node.path("else_expr")), "case");
+            case "COLLATE" -> labelOf(node.path("child"));
+            case "ARRAY_EXTRACT", "ARRAY_SLICE" -> labelOf(node.at("/children/0"));
+            case "ARRAY_CONSTRUCTOR" -> new Label("array", true);
+            case "OPERATOR_COALESCE" -> new Label("coalesce", true);
+            case "GROUPING_FUNCTION" -> new Label("grouping", true);
+            case "SUBQUERY" ->
+                switch (node.path("subquery_type").asText()) {
+                    case "EXISTS" -> new Label("exists", true);
+                    case "SCALAR" ->
+                        new Label(
+                                spelling(node).startsWith("array")
+                                        ? "array"
+                                        : labelOf(node.at("/subquery/node/select_list/0"))
+                                                .text(),
+                                true);
+                    default -> Label.NONE;
+                };
+            default ->
+                node.has("qualified_name") && !node.path("is_operator").asBoolean() ? labelOfCall(node) : Label.NONE;
+        };
+    }
+
+    private Label labelOfCast(JsonNode cast) {
+        // The port writes a parameter's declared type so.
+        if (spelling(cast).startsWith("cast($")) {
+            return Label.NONE;
+        }
+        if (spelling(cast).startsWith("date(")) {
+            return new Label("date", true);
+        }
+        JsonNode type = cast.path("type_expr");
+        while (type.path("type_name").asText().equals("list")) {
+            type = type.at("/children/0");
+        }
+        String name = Identifiers.fold(type.path("type_name").asText());
+        return orElse(labelOf(cast.path("child")), TYPE_LABELS.getOrDefault(name, name));
+    }
+
+    private Label labelOfCall(JsonNode call) {
+        String name = nameOf(call);
+        if (name.startsWith("to_") && spelling(call).startsWith("interval")) {
+            return new Label("interval", false);
+        }
+        return new Label(
+                switch (name) {
+                    case "count_star" -> "count";
+                    case "trim" -> "btrim";
+                    case "list_value" -> "array";
+                    case "quantile_cont", "quantile_disc" ->
+                        spelling(call).startsWith("percentile") ? name.replace("quantile", "percentile") : name;
+                    default -> name;
+                },
+                true);
+    }
+
+    private static Label orElse(Label label, String weak) {
+        return label.isStrong() ? label : new Label(weak, false);
+    }
+
+    private static String nameOf(JsonNode call) {
+        JsonNode path = call.at("/qualified_name/path");
+        return Identifiers.fold(path.path(path.size() - 1).asText());
+    }
+
+    /** How the node's text begins, in lower case. Empty for one that the parser made up. */
+    private String spelling(JsonNode node) {
+        int start = node.path("query_location").asInt();
+        int length = Math.min(node.path("query_location_length").asInt(), SPELLING_BYTES);
+        return length == 0 || start < 0 || start + length > bytes.length
+                ? ""
+                : new String(bytes, start, length, UTF_8).toLowerCase(Locale.ROOT);
+    }
+}
