@@ -27,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each figure is read first and the lease is checked afterwards, so a figure that a paused node read long ago is
  * never given out. A new leader gives none for a view or index that has not passed all that it recovered, and none for
- * durable until it has learned a catalog version that is newer than its leadership. Nor does durable pass what the replicas know.
+ * durable until it has learned a catalog version that is newer than its leadership, or in an outage has a {@link DurableBaseline}.
+ * Nor does durable pass what the replicas know.
  */
 final class LeaderFigures {
     static final long TICK_MILLIS = 100;
     private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
     private static final long CATALOG_PATIENCE_MILLIS = 500;
+
+    /** Bounds the reads of the store while many nodes start. */
+    private static final long BASELINE_GAP_MILLIS = 5_000;
 
     private static final class TableState {
         final LagHistory history = new LagHistory();
@@ -46,6 +50,12 @@ final class LeaderFigures {
          */
         volatile long[] confirmedBoundary;
 
+        volatile @Nullable DurableBaseline baseline;
+
+        /** The runs for which a baseline has been read, or found needless since this node has no replica. */
+        volatile Map<String, Long> baselineRuns = Map.of();
+
+        volatile Deadline nextBaseline = Deadline.afterMillis(0);
         volatile boolean unconfirmed = true;
         volatile boolean progressed = true;
 
@@ -69,18 +79,35 @@ final class LeaderFigures {
         }
     }
 
+    private final String self;
     private final Cluster cluster;
     private final StageSources sources;
     private final StartRecords starts;
     private final Task sampling;
     private final Map<Long, TableState> tables = new ConcurrentHashMap<>();
 
-    LeaderFigures(Cluster cluster, StageSources sources, StartRecords starts, Background background, Executor threads) {
+    /** The members' runs. It is replaced only when they change. */
+    private volatile Map<String, Long> runs = Map.of();
+
+    LeaderFigures(
+            String self,
+            Cluster cluster,
+            StageSources sources,
+            StartRecords starts,
+            Background background,
+            Executor threads) {
+        this.self = self;
         this.starts = starts;
         this.cluster = cluster;
         this.sources = sources;
         sampling = background.task("Sampling lag", Background.NO_TABLE, threads, this::tick);
-        cluster.subscribe(_ -> sampling.wakeAfter(TICK_MILLIS));
+        cluster.subscribe(state -> {
+            Map<String, Long> current = DurableBaseline.runsOf(state);
+            if (!current.equals(runs)) {
+                runs = current;
+            }
+            sampling.wakeAfter(TICK_MILLIS);
+        });
         sampling.wake();
         sources.hotTier().onProgress(tableId -> {
             TableState state = tables.get(tableId);
@@ -92,6 +119,7 @@ final class LeaderFigures {
     }
 
     /** Samples lag, and learns the catalog version for partitions that this node has begun to lead. */
+    @SuppressWarnings("ReferenceEquality")
     private long tick() {
         Map<Long, TablePlacement> current = cluster.state().tables();
         tables.keySet().retainAll(current.keySet());
@@ -113,6 +141,9 @@ final class LeaderFigures {
             }
             if (state.unconfirmed) {
                 confirmCatalog(tableId, state);
+            } else if (state.baselineRuns != runs) {
+                busy = true;
+                renewBaseline(table, state);
             }
         }
         return busy ? TICK_MILLIS : Task.SLEEP;
@@ -239,19 +270,52 @@ final class LeaderFigures {
         }
     }
 
+    /** A follower needs one too, since it may lead next. */
+    private void renewBaseline(TablePlacement table, TableState state) {
+        if (table.assignments().stream().noneMatch(each -> each.replicas().contains(self))) {
+            state.baselineRuns = runs;
+        } else if (state.nextBaseline.hasPassed()
+                && !sources.storeKnownDown().getAsBoolean()
+                && !state.confirming.getAndSet(true)) {
+            state.nextBaseline = Deadline.afterMillis(BASELINE_GAP_MILLIS);
+            readBoundary(table.definition().id(), state, CATALOG_TIMEOUT_MILLIS)
+                    .whenComplete((_, _) -> state.confirming.set(false));
+        }
+    }
+
     private CompletableFuture<Void> learnCatalog(long tableId, TableState state, long timeoutMillis) {
         return sources.logs()
                 .prove(tableId)
                 .thenComposeAsync(led -> led.isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : sources.catalog()
-                                .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
-                                .thenAccept(version -> {
-                                    try (version) {
-                                        state.confirm(led, version.boundary());
-                                        sampling.wakeAfter(TICK_MILLIS);
-                                    }
-                                }));
+                        : provenBoundary(tableId, state, timeoutMillis).thenAccept(boundary -> {
+                            state.confirm(led, boundary);
+                            sampling.wakeAfter(TICK_MILLIS);
+                        }));
+    }
+
+    /** With what the replicas know, it is at least every figure that an earlier leader has given. */
+    private CompletableFuture<long[]> provenBoundary(long tableId, TableState state, long timeoutMillis) {
+        DurableBaseline baseline = state.baseline;
+        return baseline != null
+                        && sources.storeKnownDown().getAsBoolean()
+                        && baseline.holdsWith(DurableBaseline.runsOf(cluster.state()))
+                ? CompletableFuture.completedFuture(baseline.boundary())
+                : readBoundary(tableId, state, timeoutMillis);
+    }
+
+    private CompletableFuture<long[]> readBoundary(long tableId, TableState state, long timeoutMillis) {
+        Map<String, Long> before = runs;
+        return sources.catalog()
+                .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
+                .thenApply(version -> {
+                    try (version) {
+                        long[] boundary = version.boundary();
+                        state.baseline = new DurableBaseline(before, boundary);
+                        state.baselineRuns = before;
+                        return boundary;
+                    }
+                });
     }
 
     private TableState stateOf(TableDefinition table) {

@@ -75,7 +75,7 @@ public final class Stages implements Cuts {
                 fanout, router, catalog, tables, floors, starts, new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
-        LeaderFigures figures = new LeaderFigures(cluster, sources, starts, node.background(), timer);
+        LeaderFigures figures = new LeaderFigures(node.nodeId(), cluster, sources, starts, node.background(), timer);
         new LagGauges(node, cluster, figures, timer);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
 
@@ -359,15 +359,18 @@ public final class Stages implements Cuts {
                     if (!missing.isEmpty()) {
                         throw new TidewaterException(
                                 ErrorCode.TIMEOUT,
-                                "Stage %s of table %s did not reach the token in time; still waiting on partition %s"
-                                        .formatted(
-                                                stage.name(),
-                                                table.name(),
-                                                missing.stream()
-                                                        .limit(5)
-                                                        .map(mark -> Integer.toString(mark.partition()))
-                                                        .collect(Collectors.joining(
-                                                                ", ", "", missing.size() > 5 ? " and more" : ""))));
+                                cluster.explain(
+                                        "Stage %s of table %s did not reach the token in time; still waiting on partition %s"
+                                                .formatted(
+                                                        stage.name(),
+                                                        table.name(),
+                                                        missing.stream()
+                                                                .limit(5)
+                                                                .map(mark -> Integer.toString(mark.partition()))
+                                                                .collect(Collectors.joining(
+                                                                        ", ",
+                                                                        "",
+                                                                        missing.size() > 5 ? " and more" : "")))));
                     }
                 });
     }

@@ -194,6 +194,7 @@ public final class Node implements AutoCloseable {
                 Impairment.PERIOD_MILLIS,
                 new Impairment(
                         () -> store.isKnownDown() || control.hasWrongStore(),
+                        () -> control.isCutFromStore() || control.hasWrongStore(),
                         log::isDiskFullOrHung,
                         control::reportImpaired));
         background.repeat(

@@ -98,8 +98,8 @@ public final class LeaderRouter {
         String more = partitions.size() > 1 ? " (nor could %d more)".formatted(partitions.size() - 1) : "";
         return new TidewaterException(
                 ErrorCode.UNAVAILABLE,
-                "Table %s, partition %d, led by %s, could not be reached in time%s"
-                        .formatted(table.definition().name(), first, table.leader(first), more));
+                cluster.explain("Table %s, partition %d, led by %s, could not be reached in time%s"
+                        .formatted(table.definition().name(), first, table.leader(first), more)));
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.
@@ -289,9 +289,11 @@ public final class LeaderRouter {
                 isCutOff = !reachedController && refusedSinceMillis - retriedAtMillis <= REFUSED_MILLIS;
             }
             if (isCutOff) {
-                done.completeExceptionally(new TidewaterException(
-                        ErrorCode.UNAVAILABLE,
-                        "This node reaches neither a partition's leader nor the controller; try another node"));
+                done.completeExceptionally(
+                        new TidewaterException(
+                                ErrorCode.UNAVAILABLE,
+                                cluster.explain(
+                                        "This node reaches neither a partition's leader nor the controller; try another node")));
             }
         }
 

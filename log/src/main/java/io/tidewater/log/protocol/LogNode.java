@@ -424,13 +424,17 @@ public final class LogNode {
         Partition partition = partitions.find(tableId, number);
         Leadership leadership = partition == null ? null : partition.leadership;
         Problem refusal = leadership == null || !leadership.isServing() || (draining && mayWrite)
-                ? notLeader(local.nodeId(), number)
+                ? explained(notLeader(local.nodeId(), number))
                 : admission.admitWaiter();
         if (refusal != null) {
             call.refuse(refusal);
             return null;
         }
         return leadership;
+    }
+
+    private Problem explained(Problem refusal) {
+        return refusal.withCode(refusal.code(), local.world().explain(refusal.message()));
     }
 
     /** A replica that counts may still be far behind, as after a pause. Made leader, it would stall writes while it fetched. */
