@@ -118,7 +118,7 @@ final class Variables {
         this.initial = initial;
         this.changed = changed;
         after = read(AFTER, Variables::tokens, before, Variables::after);
-        at = read(AT, Variables::tokens, before, Variables::at);
+        at = readsAtDurable() ? List.of() : read(AT, Variables::tokens, before, Variables::at);
         since = read(SINCE, Variables::tokens, before, Variables::since);
         level = read(LEVEL, Level::parse, before, Variables::level);
         timeoutMillis = read(TIMEOUT, Variables::limitMillis, before, Variables::timeoutMillis);
@@ -189,6 +189,11 @@ final class Variables {
 
     List<Token> at() {
         return at;
+    }
+
+    /** Whether each table is read at its watermark of that stage. {@link #at} is empty then. */
+    boolean readsAtDurable() {
+        return get(AT).equalsIgnoreCase(Level.DURABLE.label());
     }
 
     List<Token> since() {
