@@ -49,7 +49,7 @@ final class Backend {
     private final Dialect dialect;
     private final OwnWrites ownWrites = new OwnWrites();
 
-    private final Translations translations = new Translations();
+    private final Translations translations;
     private Token lastWrite = Token.of(List.of());
     private Token lastCut = Token.of(List.of());
 
@@ -57,6 +57,7 @@ final class Backend {
         this.services = services;
         this.session = session;
         dialect = new Dialect(session, services.cluster());
+        translations = new Translations(() -> session.variables().dialect());
     }
 
     Token lastWrite() {
