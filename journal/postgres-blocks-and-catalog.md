@@ -87,3 +87,21 @@ one another and with nothing else. Rows have five columns.
 | 1,000,000 rows out as text; binary; COPY | 1.5; 1.2; 1.3 s | 1.4; 1.0; 1.3 s |
 | The same rows as CSV over HTTP | 2.3 s | 1.9 s |
 | psql's `\d TABLE`, with its start | 255 ms | 173 ms |
+
+## Stock tools
+
+**A definition in a block.** pandas' `to_sql` looks in the catalog, creates its table and fills it, all in one block; to replace a table it drops it first.
+
+| Option | Verdict |
+|---|---|
+| Hold the definition until COMMIT | The block's INSERTs would need a table that only this connection knows |
+| Run it, and drop the table at a rollback | Others see the table at once, so their acknowledged rows could go with it. Nothing undoes a dropped column |
+| **Run it, warn, and let a rollback fail** | Chosen, but only before the block reads or writes a table. Every later error of the block also says what stays |
+
+**Binary COPY.** Its data names no types, so a `float8` sent for a BIGINT is taken for one, as in PostgreSQL. psycopg fails on the rows of an empty binary result. That looked like our fault, but it fails
+on the same 21 bytes from PostgreSQL 18.
+
+**`tidewater.at = 'durable'`** is resolved for each statement into the watermarks of the tables that it names, and then takes the path of any other cut. A block keeps each table's first.
+
+**ADBC** compares `typreceive` with 0 and reads it as a name, which only a `regproc` can do, so the rewriter turns that 0 into `'-'`. Its real driver then read, created, appended and listed tables.
+Metabase and DBeaver were not run; queries of the shapes that they send were.

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -24,9 +25,13 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +104,9 @@ final class Backend {
     /** The cut whose columns the statement would see now. It is empty for today's, as in a block that has yet to choose one. */
     private List<Token> cutToDescribe(String sql) {
         Block block = session.block();
+        if (block != null && session.variables().readsAtDurable()) {
+            return durableCut(sql, deadline());
+        }
         List<Token> at = session.variables().at();
         if (block == null || !block.hasCut() || !at.isEmpty()) {
             return at;
@@ -198,7 +206,9 @@ final class Backend {
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        List<Token> at = session.variables().at();
+        List<Token> at = inserts
+                ? cutThatIsSet(flat.sql(), deadline)
+                : session.variables().at();
         if (inserts && at.isEmpty()) {
             awaitOwnWrites(flat.sql(), deadline);
         }
@@ -217,6 +227,54 @@ final class Backend {
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
+    }
+
+    void awaitStage(List<Token> tokens, String stage) {
+        if (tokens.isEmpty()) {
+            throw SqlState.INVALID_VALUE.error("There is no token to wait for");
+        }
+        session.startWork();
+        awaitStage(tokens, stage, deadline());
+    }
+
+    private void awaitStage(List<Token> tokens, String stage, Deadline deadline) {
+        waiter(deadline).accept(services.await(tokens, stage, session.access(), deadline, session.currentWork()));
+    }
+
+    /** The watermarks of the tables that the statement names, once they include {@code tidewater.after}. A block keeps its first. */
+    private List<Token> durableCut(String sql, Deadline deadline) {
+        Block block = session.block();
+        Map<Long, Cut> cuts = block == null ? new HashMap<>() : block.durableCuts;
+        List<TableDefinition> named = tablesWith(namesIn(sql));
+        List<Token> after = session.variables().after();
+        for (TableDefinition table : named) {
+            if (!cuts.containsKey(table.id())) {
+                if (!after.isEmpty()) {
+                    awaitStage(after, Level.DURABLE.label(), deadline);
+                }
+                // Every watermark is beyond these, so the only wait is for its proof.
+                long[] beforeAll = new long[table.partitionCount()];
+                Arrays.fill(beforeAll, -1);
+                CompletableFuture<Cut> watermark = services.stages()
+                        .watermarkBeyond(table.id(), Level.DURABLE.label(), beforeAll, deadline, deadline);
+                try {
+                    waiter(deadline).accept(watermark);
+                    cuts.put(table.id(), watermark.join());
+                } finally {
+                    watermark.cancel(false);
+                }
+            }
+        }
+        return List.of(Token.of(named.stream()
+                .map(table -> Objects.requireNonNull(cuts.get(table.id())))
+                .toList()));
+    }
+
+    /** Empty unless {@code tidewater.at} is set. */
+    private List<Token> cutThatIsSet(String sql, Deadline deadline) {
+        return session.variables().readsAtDurable()
+                ? durableCut(sql, deadline)
+                : session.variables().at();
     }
 
     TableDefinition tableToWrite(String name) {
@@ -299,7 +357,7 @@ final class Backend {
     /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */
     private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, BiFunction<List<Token>, Access, T> work) {
         Block block = session.block();
-        List<Token> at = session.variables().at();
+        List<Token> at = cutThatIsSet(text, deadline);
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
             at = List.of(cutFor(block, namesIn(text), deadline));
@@ -348,7 +406,7 @@ final class Backend {
     }
 
     private void noteCut(Token cut) {
-        if (session.variables().at().isEmpty()) {
+        if (session.variables().at().isEmpty() && !session.variables().readsAtDurable()) {
             session.implicit().requireUnread(cut);
         }
         lastCut = cut.cuts().isEmpty() ? lastCut : cut;

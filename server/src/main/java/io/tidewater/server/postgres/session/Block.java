@@ -37,6 +37,10 @@ final class Block {
 
     final Variables before;
     final Meanings meanings = new Meanings();
+
+    /** By table, the watermark at which it has been read under {@code SET tidewater.at = 'durable'}. */
+    final Map<Long, Cut> durableCuts = new HashMap<>();
+
     Variables lasting;
     boolean failed;
 

@@ -30,6 +30,8 @@ public final class Runner {
             List.of(PostgresType.INT4.oid(), PostgresType.INT8.oid()),
             List.of(PostgresType.INT4.arrayOid(), PostgresType.INT8.arrayOid()));
 
+    private static final List<ResultColumn> WAIT_COLUMNS = Rows.textColumns("reached");
+
     private final Session session;
     private final Backend backend;
     private final MessageWriter out;
@@ -119,6 +121,7 @@ public final class Runner {
             case Statement.Change change -> backend.describe(change.sql(), declared, false);
             case Statement.Declare declare -> withoutRows(backend.describe(declare.query(), declared, true));
             case Statement.CopyOut copy -> withoutRows(backend.describe(copy.query(), declared, true));
+            case Statement.Wait wait -> textParameters(Stream.of(wait.tokens(), wait.stage()), WAIT_COLUMNS);
             case Statement.Assign assign -> textParameters(assign.values().stream(), List.of());
             case Statement.SetConfig set ->
                 textParameters(Stream.of(set.name(), set.value()), Rows.textColumns("set_config"));
@@ -151,6 +154,12 @@ public final class Runner {
                 case Statement.Read(Statement.Sql sql) ->
                     backend.read(sql, portal.prepared.declaredOids, portal.parameters);
                 case Statement.Show show -> show(show);
+                case Statement.Wait wait -> {
+                    String stage = valueOf(wait.stage(), portal);
+                    // The tokens are spelled as that setting's are.
+                    backend.awaitStage(session.variables().with("tidewater.after", valueOf(wait.tokens(), portal)).after(), stage);
+                    yield Rows.of(WAIT_COLUMNS, List.of(List.of(stage)));
+                }
                 case Statement.SetConfig set -> {
                     String name = valueOf(set.name(), portal).toLowerCase(Locale.ROOT);
                     session.assign(name, valueOf(set.value(), portal), set.local());

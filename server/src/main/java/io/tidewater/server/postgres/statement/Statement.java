@@ -30,6 +30,9 @@ public sealed interface Statement {
     /** {@code SELECT set_config(...)}, by which drivers set a value that is a parameter. */
     record SetConfig(Lexeme name, Lexeme value, boolean local) implements Statement {}
 
+    /** {@code SELECT tidewater.wait(tokens, stage)}, which returns once the stage has passed the tokens. */
+    record Wait(Lexeme tokens, Lexeme stage) implements Statement {}
+
     record Show(String name) implements Statement {}
 
     /** The modes are values for the settings {@code transaction_isolation} and {@code transaction_read_only}. */

@@ -70,6 +70,11 @@ public final class StatementParser {
         if (words.accept("select set_config (", "select pg_catalog . set_config (")) {
             return setConfig();
         }
+        if (words.accept("select tidewater . wait (")) {
+            Lexeme tokens = argument();
+            words.expect(",");
+            return new Statement.Wait(tokens, closed(argument()));
+        }
         if (keyword.equals("show") && words.peek(1).is("tables")) {
             return new Statement.Read(words.rest());
         }
