@@ -27,6 +27,9 @@ public final class ReadQueue<R> {
     /** The backlog of a failover or a pause has begun to shrink by then. */
     static final int GROWING_INTERVALS = 6;
 
+    /** A calm interval makes up for this many, so an overload that only paused is soon shed again. */
+    private static final int FORGETTING = 2;
+
     /** So many may always wait. */
     static final int FEW = 8;
 
@@ -130,6 +133,12 @@ public final class ReadQueue<R> {
         return waiting.isEmpty();
     }
 
+    /** Whether it is empty and remembers no overload, so that its owner may forget it. A flood has gaps. */
+    public boolean isIdle(long nowMillis) {
+        review(nowMillis);
+        return waiting.isEmpty() && growingIntervals == 0;
+    }
+
     private boolean isShedding() {
         return growingIntervals >= GROWING_INTERVALS;
     }
@@ -147,7 +156,7 @@ public final class ReadQueue<R> {
                 && waiting.size() - lengthAtStart > served / GROWTH_DIVISOR
                 && isStanding(nowMillis);
         if (!hasRefused && (isShedding() || !hasGrown)) {
-            growingIntervals = 0;
+            growingIntervals = (int) Math.max(0, growingIntervals - FORGETTING * elapsedMillis / INTERVAL_MILLIS);
         } else if (served > 0 && !isShedding()) {
             growingIntervals++;
         }

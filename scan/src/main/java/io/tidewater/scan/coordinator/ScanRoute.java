@@ -102,7 +102,7 @@ public final class ScanRoute implements Route<Job, StoredFile> {
     @Override
     public @Nullable List<ColumnBatch> read(
             Order<Job> order, Terms terms, PositionRanges fresh, List<StoredFile> stored, Deadline deadline) {
-        return worker.readAtOnce(order.shape().with(terms.filters()), fresh, stored, deadline);
+        return worker.readAtOnce(order.shape().with(terms.filters()), fresh, stored, order.fetches(), deadline);
     }
 
     private final class Files implements Basis<StoredFile> {

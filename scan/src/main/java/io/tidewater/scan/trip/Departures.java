@@ -80,7 +80,7 @@ final class Departures<R extends Departures.Read> {
 
         boolean isIdle(long nowMillis) {
             return running == 0
-                    && waiting.isEmpty()
+                    && waiting.isIdle(nowMillis)
                     && (!hasLastingTrouble() || nowMillis - lastTroubleMillis >= MEMORY_MILLIS);
         }
     }
@@ -156,7 +156,13 @@ final class Departures<R extends Departures.Read> {
         return reads;
     }
 
-    /** @param turnedBack those of its reads that a later trip may serve */
+    /** Has a read of a trip that has not yet {@link #ended} wait for another. */
+    void putBack(Departure<R> trip, R read) {
+        Objects.requireNonNull(lines.get(trip.company())).waiting.putBack(read, read.cameMillis());
+        waitingBytes += read.heapBytes();
+    }
+
+    /** @param turnedBack those of its reads that met a late or failed node */
     void ended(Departure<R> trip, List<R> turnedBack, long nowMillis) {
         Line<R> line = Objects.requireNonNull(lines.get(trip.company()));
         running--;
@@ -164,10 +170,7 @@ final class Departures<R extends Departures.Read> {
         line.firstTroubleMillis = line.isTroubled ? line.firstTroubleMillis : nowMillis;
         line.lastTroubleMillis = nowMillis;
         line.isTroubled = !turnedBack.isEmpty();
-        for (R read : turnedBack) {
-            line.waiting.putBack(read, read.cameMillis());
-            waitingBytes += read.heapBytes();
-        }
+        turnedBack.forEach(read -> putBack(trip, read));
         if (line.hasLastingTrouble()) {
             line.waiting.removeAll(_ -> true).forEach(read -> left(read).decline());
         }

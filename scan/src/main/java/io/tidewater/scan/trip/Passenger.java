@@ -20,6 +20,9 @@ final class Passenger<S, P> implements Departures.Read {
     /** Whether this node has so few short reads that the general path could carry them all. */
     final boolean mayDetour;
 
+    /** Whether a node has lacked its rows before, so that its next trip waits for files. The trips' thread owns it. */
+    boolean needsFetching;
+
     /** Empty if the read is left to the general path. */
     private final CompletableFuture<Optional<Fetched>> answer;
 

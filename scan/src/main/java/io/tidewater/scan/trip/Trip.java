@@ -52,6 +52,16 @@ final class Trip<S, P> {
     private static final int MAX_STOPS_FOR_SHORT_PATIENCE = 24;
     private static final int MAX_PROBED = 8;
 
+    /**
+     * The reads that a trip has not settled.
+     *
+     * @param turnedBack met a late or failed node
+     * @param unread got no rows from some node, which may only have lacked a file
+     */
+    record Leftovers(List<Passenger<?, ?>> turnedBack, List<Passenger<?, ?>> unread) {
+        static final Leftovers NONE = new Leftovers(List.of(), List.of());
+    }
+
     private final NodeContext node;
     private final EventExecutor loop;
     private final Errand<S, P> first;
@@ -59,7 +69,9 @@ final class Trip<S, P> {
     private final long startNanos = System.nanoTime();
     private final Map<Terms, List<Passenger<S, P>>> passengers = new LinkedHashMap<>();
     private final List<Passenger<?, ?>> turnedBack = new ArrayList<>(0);
-    private final CompletableFuture<List<Passenger<?, ?>>> ended = new CompletableFuture<>();
+    private final List<Passenger<?, ?>> unread = new ArrayList<>(0);
+    private final boolean fetches;
+    private final CompletableFuture<Leftovers> ended = new CompletableFuture<>();
     private final boolean mayDetour;
     private final Itinerary<P> itinerary;
     private final Deadline deadline;
@@ -76,6 +88,7 @@ final class Trip<S, P> {
         this.loop = loop;
         this.first = reads.getFirst().errand;
         this.basis = basis;
+        this.fetches = reads.stream().anyMatch(read -> read.needsFetching);
         this.mayDetour = reads.stream().allMatch(read -> read.mayDetour);
         long millis = MAX_MILLIS;
         List<Map<String, List<P>>> stored = new ArrayList<>();
@@ -100,8 +113,8 @@ final class Trip<S, P> {
         this.itinerary = new Itinerary<>(leaders, first.open().schemaVersion(), basis.positions(), stored);
     }
 
-    /** Completes on the loop, with the reads that were turned back. All others have their answer. */
-    CompletableFuture<List<Passenger<?, ?>>> start() {
+    /** Completes on the loop, once all other reads have their answer. */
+    CompletableFuture<Leftovers> start() {
         Fanout fanout = node.peers().fanout();
         Map<String, Stop<P>> stops = itinerary.stops();
         if (passengers.isEmpty() || (mayDetour && meetsLateNode(fanout.lateNodes()))) {
@@ -114,7 +127,8 @@ final class Trip<S, P> {
                 basis.version(),
                 List.copyOf(passengers.keySet()),
                 Math.clamp(ALL_BYTES / stops.size(), LEAST_ANSWER_BYTES, MOST_ANSWER_BYTES),
-                deadline.remainingMillis());
+                deadline.remainingMillis(),
+                fetches);
         watchIn(stops.keySet().stream().anyMatch(this::isReplaceable) ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS);
         fanout.ask(first.route().method(), order, stops, deadline)
                 .forEach((from, answer) -> answer.whenComplete((given, failure) -> hear(from, given, failure)));
@@ -188,6 +202,10 @@ final class Trip<S, P> {
             for (List<Passenger<S, P>> alike : passengers.values()) {
                 List<ColumnBatch> given = itinerary.rowsOf(read++);
                 List<ColumnBatch> rows = given == null ? null : basis.complete(cut, given);
+                if (given == null && !fetches) {
+                    unread.addAll(alike);
+                    alike.clear();
+                }
                 Optional<Fetched> fetched =
                         rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows, lastNode));
                 alike.forEach(passenger -> passenger.answer(fetched));
@@ -237,6 +255,6 @@ final class Trip<S, P> {
         }
         basis.close();
         passengers.values().forEach(alike -> alike.forEach(rest));
-        ended.complete(turnedBack);
+        ended.complete(new Leftovers(turnedBack, unread));
     }
 }

@@ -34,8 +34,14 @@ public final class TripProtocol {
      *
      * @param reads each is different
      * @param maxBytes of all rows in one answer
+     * @param fetches whether a node that lacks a file waits for it, and does not leave the read unanswered
      */
-    public record Order<S>(long tableId, S shape, long version, List<Terms> reads, int maxBytes, int timeoutMillis) {}
+    public record Order<S>(
+            long tableId, S shape, long version, List<Terms> reads, int maxBytes, int timeoutMillis, boolean fetches) {
+        Order<S> withoutFetching() {
+            return new Order<>(tableId, shape, version, reads, maxBytes, timeoutMillis, false);
+        }
+    }
 
     /**
      * One node's part.
@@ -110,7 +116,7 @@ public final class TripProtocol {
                 (value, out) -> {
                     Codecs.BYTES.encode(encoded.get(value.shape(), Records::toBytes), out.writeLong(value.tableId()));
                     READS.encode(value.reads(), out.writeLong(value.version()));
-                    out.writeInt(value.maxBytes()).writeInt(value.timeoutMillis());
+                    out.writeInt(value.maxBytes()).writeInt(value.timeoutMillis()).writeBoolean(value.fetches());
                 },
                 in -> new Order<>(
                         in.readLong(),
@@ -118,7 +124,8 @@ public final class TripProtocol {
                         in.readLong(),
                         READS.decode(in),
                         in.readInt(),
-                        in.readInt()));
+                        in.readInt(),
+                        in.readBoolean()));
         Codec<Stop<P>> stop = Codecs.of((value, out) -> writeStop(value, stored, out), in -> readStop(stored, in));
         return new GroupMethod<>(id, name, Method.Lane.TRIPS, order, stop, ANSWER, false);
     }

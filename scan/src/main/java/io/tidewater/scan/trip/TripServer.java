@@ -1,5 +1,7 @@
 package io.tidewater.scan.trip;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
@@ -41,6 +43,9 @@ public final class TripServer<S, P> implements AutoCloseable {
     /** By table, since reads may wait for a stage that is behind. */
     private final Map<Pool, Threads> threads = new HashMap<>();
 
+    /** Reads wait for the store on these, all of a trip's at once. */
+    private final Threads fetchers = Threads.virtual("trip-fetch");
+
     private final Semaphore places = new Semaphore(MAX_TRIPS);
     private boolean closed;
 
@@ -80,8 +85,34 @@ public final class TripServer<S, P> implements AutoCloseable {
         }
         return own.supply(() -> {
             places.release();
-            return new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline));
-        });
+            return readAll(order.withoutFetching(), stop, fresh, deadline);
+        }).thenCompose(rows -> order.fetches() ? fetchRest(order, stop, fresh, rows, deadline) : CompletableFuture.completedFuture(rows))
+        .thenApply(rows -> new Answer(schemaVersion, through, rows));
+    }
+
+    /** Fills in the reads that have no rows, as far as the answer has room. */
+    private CompletableFuture<List<@Nullable List<ColumnBatch>>> fetchRest(
+            Order<S> order, Stop<P> stop, PositionRanges fresh, List<@Nullable List<ColumnBatch>> all, Deadline deadline) {
+        AtomicLong leftBytes = new AtomicLong(
+                order.maxBytes() - all.stream().mapToLong(TripServer::sizeBytes).sum());
+        CompletableFuture<?>[] fetches = IntStream.range(0, all.size())
+                .filter(index -> all.get(index) == null && !stop.stored().get(index).isEmpty() && leftBytes.get() > 0)
+                .mapToObj(index -> fetchers.supply(() -> {
+                    List<ColumnBatch> rows = read(order, order.reads().get(index), fresh, stop.stored().get(index), deadline);
+                    all.set(index, leftBytes.getAndAdd(-sizeBytes(rows)) > 0 ? rows : null);
+                    return index;
+                }))
+                .toArray(CompletableFuture[]::new);
+        // A read that found no place among those that fetch is left without rows.
+        return CompletableFuture.allOf(fetches).handle((_, _) -> all);
+    }
+
+    private static long sizeBytes(@Nullable List<ColumnBatch> rows) {
+        long bytes = 0;
+        for (int index = 0; rows != null && index < rows.size(); index++) {
+            bytes += rows.get(index).sizeBytes();
+        }
+        return bytes;
     }
 
     private synchronized Threads threadsOf(Pool pool) {
@@ -107,9 +138,7 @@ public final class TripServer<S, P> implements AutoCloseable {
             } else if (leftBytes > 0 && !deadline.hasPassed()) {
                 rows = read(order, terms, fresh, stored, deadline);
             }
-            for (int index = 0; rows != null && index < rows.size(); index++) {
-                leftBytes -= rows.get(index).sizeBytes();
-            }
+            leftBytes -= sizeBytes(rows);
             all.add(rows);
         }
         return all;
@@ -137,5 +166,6 @@ public final class TripServer<S, P> implements AutoCloseable {
             all = List.copyOf(threads.values());
         }
         all.forEach(Threads::close);
+        fetchers.close();
     }
 }

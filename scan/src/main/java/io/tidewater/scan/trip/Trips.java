@@ -37,6 +37,9 @@ public final class Trips {
     /** At up to this many a second, the general path could carry a node's short reads on about a quarter of its CPU. */
     private static final int DETOURS_PER_CORE_SECOND = 100;
 
+    /** A busy node leaves this many reads a second to the general path for want of a file. The rest fetch it on a trip. */
+    private static final int MISSES_PER_CORE_SECOND = 20;
+
     private final NodeContext node;
     private final Cluster cluster;
     private final EventExecutor loop;
@@ -47,6 +50,7 @@ public final class Trips {
     private final Map<Long, Departures<Passenger<?, ?>>> departures = new HashMap<>();
     private final Map<Long, Leaders> leaders = new HashMap<>();
     private final TokenBucket detours;
+    private final TokenBucket misses;
     private boolean expiring;
     private boolean departing;
 
@@ -56,7 +60,9 @@ public final class Trips {
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
         this.trips = node.metrics().counter("trips_total", "Trips that this node has sent for short reads");
         this.retries = node.metrics()
-                .counter("trip_retries_total", "Short reads that a late or failed node made wait for another trip");
+                .counter("trip_retries_total", "Short reads that a late node or a missing file made wait for another trip");
+        int missRate = MISSES_PER_CORE_SECOND * node.cores();
+        this.misses = new TokenBucket(missRate, missRate, System.nanoTime());
         int perSecond = DETOURS_PER_CORE_SECOND * node.cores();
         this.detours = new TokenBucket(2.0 * perSecond, perSecond, System.nanoTime());
     }
@@ -92,11 +98,10 @@ public final class Trips {
         Departures.Limits limits = limits();
         for (Departures.Departure<Passenger<?, ?>> next; (next = line.next(limits, Deadline.nowMillis())) != null; ) {
             Departures.Departure<Passenger<?, ?>> departure = next;
-            start(departure.reads().getFirst(), departure.reads()).thenAccept(turnedBack -> {
-                line.ended(departure, turnedBack, Deadline.nowMillis());
+            start(departure.reads().getFirst(), departure.reads()).thenAccept(leftovers -> {
+                settle(line, departure, leftovers);
                 depart(tableId);
-                if (!turnedBack.isEmpty()) {
-                    retries.add(turnedBack.size());
+                if (!leftovers.turnedBack().isEmpty()) {
                     loop.schedule(() -> depart(tableId), Departures.SCOUT_GAP_MILLIS, TimeUnit.MILLISECONDS);
                 }
             });
@@ -109,6 +114,21 @@ public final class Trips {
         }
     }
 
+    private void settle(
+            Departures<Passenger<?, ?>> line, Departures.Departure<Passenger<?, ?>> trip, Trip.Leftovers leftovers) {
+        for (Passenger<?, ?> read : leftovers.unread()) {
+            if (read.mayDetour || misses.tryTake(System.nanoTime())) {
+                read.decline();
+            } else {
+                retries.increment();
+                read.needsFetching = true;
+                line.putBack(trip, read);
+            }
+        }
+        retries.add(leftovers.turnedBack().size());
+        line.ended(trip, leftovers.turnedBack(), Deadline.nowMillis());
+    }
+
     private Departures.Limits limits() {
         int nodes = Math.max(cluster.state().members().size(), SMALL_CLUSTER_NODES);
         int ofCompany = Math.clamp(node.cores() / 2, 2, 16);
@@ -118,7 +138,7 @@ public final class Trips {
     }
 
     @SuppressWarnings("unchecked") // A company has one route.
-    private <S, P> CompletableFuture<List<Passenger<?, ?>>> start(Passenger<S, P> first, List<Passenger<?, ?>> reads) {
+    private <S, P> CompletableFuture<Trip.Leftovers> start(Passenger<S, P> first, List<Passenger<?, ?>> reads) {
         Route.Basis<P> basis = null;
         try {
             TablePlacement table =
@@ -135,7 +155,7 @@ public final class Trips {
             }
         }
         reads.forEach(Passenger::decline);
-        return CompletableFuture.completedFuture(List.of());
+        return CompletableFuture.completedFuture(Trip.Leftovers.NONE);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.

@@ -113,12 +113,18 @@ public final class Worker implements AutoCloseable {
         node.peers().onDisconnect(this::abandon);
     }
 
-    /** Runs a task on the caller's thread. It gives null if that takes more than a page, or rows that this node lacks. */
+    /**
+     * Runs a task on the caller's thread. It gives null if that takes more than a page, or rows that this node lacks.
+     *
+     * @param fetches whether it waits for files that are not cached
+     */
     public @Nullable List<ColumnBatch> readAtOnce(
-            Job job, PositionRanges hot, List<ScanProtocol.StoredFile> files, Deadline deadline) {
+            Job job, PositionRanges hot, List<ScanProtocol.StoredFile> files, boolean fetches, Deadline deadline) {
         tasks.increment();
         Exchange exchange = new Exchange("", deadline);
-        CompletableFuture<Page> first = exchange.ask();
+        CompletableFuture<Page> first = exchange.ask()
+                .thenCompose(
+                        page -> fetches && page.fetching() ? exchange.ask() : CompletableFuture.completedFuture(page));
         first.thenAccept(page -> {
             if (page.end() == null) {
                 exchange.fail(QueryErrors.cancelled());

@@ -157,6 +157,7 @@ final class Lanes<Q> {
         Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         parties.values().forEach(party -> decisions.shed().addAll(party.waiting.shed(nowMillis)));
         decisions.shed().forEach(partyOf::remove);
+        parties.values().removeIf(party -> party.running == 0 && party.waiting.isIdle(nowMillis));
         while (waitingShort() > 0) {
             Party party = parties.values().stream()
                     .filter(some -> !some.waiting.isEmpty())
@@ -229,9 +230,6 @@ final class Lanes<Q> {
         if (party != null) {
             party.waiting.remove(query);
             party.running -= shortSinceMillis.remove(query) == null ? 0 : 1;
-            if (party.running == 0 && party.waiting.isEmpty()) {
-                parties.remove(party.tables);
-            }
         }
     }
 }

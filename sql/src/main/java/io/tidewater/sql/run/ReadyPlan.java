@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.TableDefinition;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The plan of a statement that may go by trips, whatever its parameters' values. Any thread may use it. */
 final class ReadyPlan {
     private static final int MAX_DOUBLINGS = 6;
+    private static final long TRUST_MILLIS = 3_000;
 
     final TableDefinition table;
     final Plan plan;
@@ -22,6 +24,7 @@ final class ReadyPlan {
 
     private final AtomicInteger wastedInARow = new AtomicInteger();
     private final AtomicInteger toSkip = new AtomicInteger();
+    private volatile long answeredMillis = Deadline.nowMillis();
 
     ReadyPlan(TableDefinition table, Plan plan, int parameterCount) {
         this.table = table;
@@ -54,11 +57,16 @@ final class ReadyPlan {
         return toSkip.get() <= 0 || toSkip.getAndDecrement() <= 0;
     }
 
+    /** While trips answer other reads of it, skipping them would turn each miss into many. */
     void noteWasted() {
+        if (Deadline.nowMillis() - answeredMillis < TRUST_MILLIS) {
+            return;
+        }
         toSkip.set((1 << wastedInARow.getAndUpdate(count -> Math.min(count + 1, MAX_DOUBLINGS))) - 1);
     }
 
     void noteAnswered() {
+        answeredMillis = Deadline.nowMillis();
         wastedInARow.set(0);
         toSkip.set(0);
     }
