@@ -139,6 +139,21 @@ class Client:
         """Returns once a stage, such as "durable" or "view:NAME", has passed the tokens."""
         self._transport.call("/v1/wait", timeout or self._timeout, {"tokens": _texts(tokens), "stage": stage})
 
+    def kafka_token(
+        self,
+        table: str,
+        topic: str,
+        partition: int,
+        offset: int,
+        *,
+        prefix: str | None = None,
+        principal: str | None = None,
+        timeout: float | None = None,
+    ) -> str:
+        """Waits until the Kafka sink has written a record. `prefix` and `principal` are the sink's."""
+        record = {"topic": topic, "partition": partition, "offset": offset, "prefix": prefix, "principal": principal}
+        return str(self._transport.call(f"{_path(table)}/kafka-token", timeout or self._timeout, record)["token"])
+
     def watermarks(self, table: str) -> dict[str, dict[str, Any]]:
         """By stage: its `token`, its `positions`, and the partitions that are `behind`."""
         stages: dict[str, dict[str, Any]] = self._transport.call(f"{_path(table)}/watermarks", self._timeout)["stages"]
