@@ -1,5 +1,7 @@
 package io.tidewater.core.wire;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -62,7 +63,9 @@ public final class Connection implements AutoCloseable {
     private volatile @Nullable Problem closeReason;
 
     // Owned by the event loop.
-    private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
+    /** In a map with linear probing, consecutive IDs form one run, and each answer would walk all the calls after its own. */
+    private final Map<Integer, Call<?>> calls = new HashMap<>();
+
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
     private final AnswerCodecs codecs = new AnswerCodecs();
     private boolean connected;
@@ -224,10 +227,10 @@ public final class Connection implements AutoCloseable {
             return;
         }
         List<Integer> late = new ArrayList<>();
-        for (var entry : calls.entries()) {
-            long callNanos = entry.value().endNanos() - nowNanos;
+        for (var entry : calls.entrySet()) {
+            long callNanos = entry.getValue().endNanos() - nowNanos;
             if (callNanos <= 0) {
-                late.add(entry.key());
+                late.add(entry.getKey());
             } else {
                 leftNanos = Math.min(leftNanos, callNanos);
             }
