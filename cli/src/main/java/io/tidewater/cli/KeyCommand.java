@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
@@ -45,6 +46,12 @@ final class KeyCommand {
                 description = "It may also alter and drop these. With '*' it may do everything.")
         private List<String> admin = new ArrayList<>();
 
+        @Option(names = "--queries-per-second", paramLabel = "N", description = "Each node refuses its queries beyond this rate.")
+        private @Nullable Integer queriesPerSecond;
+
+        @Option(names = "--concurrent-queries", paramLabel = "N", description = "Each node runs or queues at most this many of its queries.")
+        private @Nullable Integer concurrentQueries;
+
         @Mixin
         private ClusterOptions cluster;
 
@@ -54,6 +61,12 @@ final class KeyCommand {
             read.forEach(request.putArray("read")::add);
             write.forEach(request.putArray("write")::add);
             admin.forEach(request.putArray("admin")::add);
+            if (queriesPerSecond != null) {
+                request.put("queries_per_second", queriesPerSecond);
+            }
+            if (concurrentQueries != null) {
+                request.put("concurrent_queries", concurrentQueries);
+            }
             JsonNode created = cluster.api(TIMEOUT_MILLIS).post("/v1/keys", request);
             err().println("Created key " + created.path("id").asText() + ". Keep it now: it cannot be shown again.");
             out().println(created.path("key").asText());
@@ -61,9 +74,9 @@ final class KeyCommand {
         }
     }
 
-    @Command(name = "list", description = "Show each key's ID, principal and rights.")
+    @Command(name = "list", description = "Show each key's ID, principal, rights and limits.")
     static final class Listing extends Subcommand {
-        private static final List<String> COLUMNS = List.of("id", "principal", "read", "write", "admin", "created_at");
+        private static final List<String> COLUMNS = List.of("id", "principal", "read", "write", "admin", "created_at", "queries_per_second", "concurrent_queries");
 
         @Mixin
         private ClusterOptions cluster;

@@ -1,5 +1,12 @@
 package io.tidewater.query;
 
+import io.tidewater.spi.sql.QueryQuota;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.QueryPage;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.Sources;
@@ -54,7 +61,7 @@ public final class QueryPart implements AutoCloseable {
             MirroredReads mirrored,
             TripReads byTrips,
             List<TripServer<?, ?>> tripServers) {
-        this.shortReads = mirrored.orElse(byTrips);
+        this.shortReads = ((ShortReads) QueryPart::countAgainstQuota).orElse(mirrored).orElse(byTrips);
         this.tripServers = tripServers;
         this.mirrored = mirrored;
         this.scans = scans;
@@ -95,6 +102,19 @@ public final class QueryPart implements AutoCloseable {
                 List.of(
                         new TripServer<>(node, cluster, logs, scanRoute),
                         new TripServer<>(node, cluster, logs, derived.route())));
+    }
+
+    /** Every port offers its statements to the short reads first, so they are counted here, whichever path answers. */
+    private static CompletableFuture<Optional<QueryPage>> countAgainstQuota(QueryRequest request, Access access) {
+        QueryQuota quota = access.quota();
+        try {
+            if (quota.limitsRate() && !request.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) {
+                quota.count(System.nanoTime());
+            }
+            return CompletableFuture.completedFuture(Optional.empty());
+        } catch (TidewaterException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
     }
 
     public SqlService sql() {

@@ -139,7 +139,7 @@ public final class ReadQueue<R> {
         return waiting.isEmpty() && growingIntervals == 0;
     }
 
-    private boolean isShedding() {
+    public boolean isShedding() {
         return growingIntervals >= GROWING_INTERVALS;
     }
 

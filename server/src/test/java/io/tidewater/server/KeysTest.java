@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tidewater.client.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -254,6 +257,60 @@ class KeysTest {
                     Deadline.afterMillis(30_000),
                     () -> sql(ADMIN, running).ok().at("/rows/0/0").asInt() == 0);
         }
+    }
+
+    @Test
+    void aKeysRateLimitsItsQueriesOnEveryPortButNotItsWritesOrOtherKeys() {
+        createTables("rated");
+        String key = limitedKey("rated", "queries_per_second");
+        long startNanos = System.nanoTime();
+        int answered = 0;
+        Answer answer;
+        while ((answer = sql(key, "FROM rated")).status() == 200) {
+            assertThat(++answered).isLessThanOrEqualTo(1 + (int) ((System.nanoTime() - startNanos) / 1_000_000_000));
+        }
+
+        assertThat(answered).isPositive();
+        assertThat(answer.status()).isEqualTo(429);
+        assertThat(answer.text()).contains("1 queries a second", "retry_after_ms");
+        sql(key, "INSERT INTO rated VALUES (1)").ok();
+        write(key, "rated", "p", 0).ok();
+        sql(key("unrated", "read", "rated"), "FROM rated").ok();
+        try (TidewaterClient client = cluster.client().key(key).build()) {
+            Query hasty = Query.of("FROM rated").timeout(Duration.ofMillis(450));
+            InProcessCluster.eventually(() -> client.queryAsync(hasty)
+                    .handle((_, failure) -> failure != null && failure.getMessage().contains("queries a second"))
+                    .join());
+        }
+        assertThat(get(ADMIN, "/v1/keys").ok().toString()).contains("\"queries_per_second\":1");
+        post(ADMIN, "/v1/keys", Map.of("principal", "p", "read", List.of("*"), "queries_per_second", 0))
+                .error(400, "INVALID_REQUEST");
+    }
+
+    @Test
+    void aKeyRunsOnlySoManyQueriesAtOnceAndGetsItsPlaceBack() {
+        createTables("crowded");
+        write(ADMIN, "crowded", "p", 0).ok();
+        String key = limitedKey("crowded", "concurrent_queries");
+        String endless = "SELECT sum(i + id) FROM crowded, range(1000000000000) r(i)";
+        CompletableFuture<Answer> running = CompletableFuture.supplyAsync(() -> sql(key, endless));
+        String listing = "SELECT query_id FROM system.queries WHERE state = 'running' AND principal = 'crowded'";
+        InProcessCluster.eventually(() -> !sql(ADMIN, listing).ok().get("rows").isEmpty());
+
+        assertThat(sql(key, "FROM crowded").text()).contains("OVERLOADED", "1 queries at once");
+
+        String id = sql(ADMIN, listing).ok().get("rows").get(0).get(0).asText();
+        sql(ADMIN, "CANCEL QUERY '%s'".formatted(id)).ok();
+        running.join();
+        InProcessCluster.eventually(() -> sql(key, "FROM crowded").status() == 200);
+    }
+
+    /** It has all rights on the table, and this limit at 1. */
+    private static String limitedKey(String table, String limit) {
+        return post(ADMIN, "/v1/keys", Map.of("principal", table, "admin", List.of(table), limit, 1))
+                .ok()
+                .get("key")
+                .asText();
     }
 
     private static void addRow(TidewaterClient client, String table, String producerId, Object... values) {

@@ -1,5 +1,7 @@
 package io.tidewater.server.api;
 
+import java.util.Objects;
+import io.tidewater.spi.sql.QueryQuota;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +26,8 @@ import java.util.Set;
 /** Creates, lists and revokes API keys. All three need the admin right on all tables. */
 public final class KeyEndpoints {
     private static final String ALL_TABLES = "*";
+    private static final String RATE = "queries_per_second";
+    private static final String CONCURRENCY = "concurrent_queries";
 
     private final Services services;
     private final Gatekeeper gatekeeper;
@@ -44,7 +48,7 @@ public final class KeyEndpoints {
             throw Arguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
                     + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
         }
-        Arguments arguments = Arguments.ofBody(exchange, "principal", "read", "write", "admin");
+        Arguments arguments = Arguments.ofBody(exchange, "principal", "read", "write", "admin", RATE, CONCURRENCY);
         Deadline deadline = arguments.deadline();
         // A name must mean the table that has it now.
         services.cluster().refresh(deadline).join();
@@ -57,7 +61,8 @@ public final class KeyEndpoints {
                 && grants.admin().isEmpty()) {
             throw Arguments.invalid("Give the key a right: name tables, or *, for read, write or admin");
         }
-        KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, exchange.access(), deadline);
+        QueryQuota.Limits limits = new QueryQuota.Limits(limit(arguments, RATE), limit(arguments, CONCURRENCY));
+        KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, limits, exchange.access(), deadline);
         exchange.setHeader("cache-control", "no-store");
         Json.send(exchange, 200, describe(issued.key()).put("key", issued.text()));
     }
@@ -75,6 +80,14 @@ public final class KeyEndpoints {
         Arguments arguments = Arguments.ofBody(exchange, "id");
         ring.revoke(arguments.text("id"), exchange.access(), arguments.deadline());
         Json.send(exchange, 200, Json.object().put("revoked", true));
+    }
+
+    private static int limit(Arguments arguments, String name) {
+        int limit = arguments.has(name) ? (int) arguments.number(name, Integer.MAX_VALUE) : 0;
+        if (arguments.has(name) && limit == 0) {
+            throw Arguments.invalid("'%s' must be at least 1; leave it out for no limit".formatted(name));
+        }
+        return limit;
     }
 
     private Set<Long> tableIds(Arguments arguments, String right, Deadline deadline) {
@@ -113,6 +126,13 @@ public final class KeyEndpoints {
                     .map(table -> table.definition().name())
                     .sorted()
                     .forEach(names::add);
+        }
+        QueryQuota.Limits limits = Objects.requireNonNullElse(key.limits(), QueryQuota.Limits.NONE);
+        if (limits.queriesPerSecond() > 0) {
+            body.put(RATE, limits.queriesPerSecond());
+        }
+        if (limits.concurrentQueries() > 0) {
+            body.put(CONCURRENCY, limits.concurrentQueries());
         }
         return body;
     }

@@ -1,5 +1,6 @@
 package io.tidewater.server.auth;
 
+import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.Access;
@@ -14,10 +15,12 @@ final class KeyAccess implements Access {
     private final KeyRing ring;
     private final ApiKey key;
     private final String principal;
+    private final QueryQuota quota;
 
     KeyAccess(KeyRing ring, ApiKey key) {
         this.ring = ring;
         this.key = key;
+        this.quota = ring.quotaOf(key);
         this.principal = key.principal().equals(ADMIN_PRINCIPAL) ? "" : key.principal();
     }
 
@@ -51,6 +54,11 @@ final class KeyAccess implements Access {
         if (isRevoked()) {
             throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key has been revoked");
         }
+    }
+
+    @Override
+    public QueryQuota quota() {
+        return quota;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidewater.server.auth;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.tidewater.spi.sql.QueryQuota;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
@@ -35,6 +37,7 @@ public final class KeyRing {
     private record Parsed(Map<String, String> credentials, Map<String, ApiKey> byId) {}
 
     private final ControlPart control;
+    private final Map<String, QueryQuota> quotas = new ConcurrentHashMap<>();
     private volatile Parsed parsed = new Parsed(Map.of(), Map.of());
 
     public KeyRing(ControlPart control) {
@@ -42,7 +45,7 @@ public final class KeyRing {
     }
 
     /** Returns once the key is in the store and every node that serves clients knows it. */
-    public Issued create(String principal, Grants grants, Access by, Deadline deadline) {
+    public Issued create(String principal, Grants grants, QueryQuota.Limits limits, Access by, Deadline deadline) {
         if (!principal.matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}")) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
@@ -50,7 +53,8 @@ public final class KeyRing {
         }
         String id = Secrets.randomHex(ID_BYTES);
         String text = TEXT_PREFIX + id + "_" + Secrets.random();
-        ApiKey key = new ApiKey(ApiKey.FORMAT, id, principal, System.currentTimeMillis(), grants, KeyHashes.of(text));
+        boolean isLimited = !limits.equals(QueryQuota.Limits.NONE);
+        ApiKey key = new ApiKey(isLimited ? ApiKey.LIMITED_FORMAT : ApiKey.PLAIN_FORMAT, id, principal, System.currentTimeMillis(), grants, KeyHashes.of(text), isLimited ? limits : null);
         Audit.run(
                 by,
                 "create key %s of %s".formatted(id, principal),
@@ -95,6 +99,14 @@ public final class KeyRing {
         return key != null && key.hashes().proves(text) ? key : null;
     }
 
+    /** All of a key's connections to this node share it. */
+    QueryQuota quotaOf(ApiKey key) {
+        QueryQuota.Limits limits = key.limits();
+        return limits == null
+                ? QueryQuota.UNLIMITED
+                : quotas.computeIfAbsent(key.id(), _ -> new QueryQuota(limits, System.nanoTime()));
+    }
+
     Cluster cluster() {
         return control.cluster();
     }
@@ -110,8 +122,9 @@ public final class KeyRing {
                     .filter(entry -> entry.getKey().startsWith(CREDENTIAL_PREFIX))
                     .map(entry -> parse(entry.getValue()))
                     // A later format may restrict a key in ways that this version cannot see.
-                    .filter(key -> key.format() == ApiKey.FORMAT)
+                    .filter(key -> key.format() == ApiKey.PLAIN_FORMAT || key.format() == ApiKey.LIMITED_FORMAT)
                     .forEach(key -> keys.put(key.id(), key));
+            quotas.keySet().retainAll(keys.keySet());
             known = new Parsed(credentials, keys);
             parsed = known;
         }

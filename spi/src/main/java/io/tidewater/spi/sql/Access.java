@@ -46,6 +46,10 @@ public interface Access {
         return "";
     }
 
+    default QueryQuota quota() {
+        return QueryQuota.UNLIMITED;
+    }
+
     /** The principal, as people know it. The admin key is admin, and so is everyone in a cluster without keys. */
     default String who() {
         return principal().isEmpty() ? "admin" : principal();

@@ -150,6 +150,9 @@ final class Admission {
     Runnable admit(RunningQuery query, boolean isLong) {
         List<Long> tableIds = query.tables().stream().map(TableDefinition::id).toList();
         remember(query.request(), tableIds, isLong);
+        if (!tableIds.isEmpty()) {
+            query.hold(query.access().quota().takePlace(), Runnable::run);
+        }
         Ticket held = early.remove(query);
         Ticket ticket = held == null || isLong ? new Ticket() : held;
         ticket.running = query;

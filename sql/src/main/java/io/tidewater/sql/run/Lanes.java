@@ -160,10 +160,10 @@ final class Lanes<Q> {
         parties.values().removeIf(party -> party.running == 0 && party.waiting.isIdle(nowMillis));
         while (waitingShort() > 0) {
             Party party = parties.values().stream()
-                    .filter(some -> !some.waiting.isEmpty())
+                    .filter(some -> wantsPlace(some, nowMillis))
                     .min(Comparator.comparingInt(some -> some.running))
-                    .orElseThrow();
-            if (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted())) {
+                    .orElse(null);
+            if (party == null || (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted()))) {
                 break;
             }
             Q query = party.waiting.take(nowMillis);
@@ -193,6 +193,17 @@ final class Lanes<Q> {
 
     private int waitingShort() {
         return partyOf.size() - shortSinceMillis.size();
+    }
+
+    /**
+     * In an overload the CPU is what is short. More queries at once would then only leave less of it for the log, so half of the
+     * places do, unless some are held for long.
+     */
+    private boolean wantsPlace(Party party, long nowMillis) {
+        return !party.waiting.isEmpty()
+                && (!party.waiting.isShedding()
+                        || party.running < Math.ceilDiv(limits.shortPlaces(), 2)
+                        || nowMillis - shortSinceMillis.firstEntry().getValue() >= limits.shortMillis());
     }
 
     private boolean hasReserve(Party party) {
