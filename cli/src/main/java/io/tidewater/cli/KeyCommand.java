@@ -1,6 +1,5 @@
 package io.tidewater.cli;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,10 +46,16 @@ final class KeyCommand {
                 description = "It may also alter and drop these. With '*' it may do everything.")
         private List<String> admin = new ArrayList<>();
 
-        @Option(names = "--queries-per-second", paramLabel = "N", description = "Each node refuses its queries beyond this rate.")
+        @Option(
+                names = "--queries-per-second",
+                paramLabel = "N",
+                description = "Each node refuses its queries beyond this rate.")
         private @Nullable Integer queriesPerSecond;
 
-        @Option(names = "--concurrent-queries", paramLabel = "N", description = "Each node runs or queues at most this many of its queries.")
+        @Option(
+                names = "--concurrent-queries",
+                paramLabel = "N",
+                description = "Each node runs or queues at most this many of its queries.")
         private @Nullable Integer concurrentQueries;
 
         @Mixin
@@ -76,7 +82,8 @@ final class KeyCommand {
 
     @Command(name = "list", description = "Show each key's ID, principal, rights and limits.")
     static final class Listing extends Subcommand {
-        private static final List<String> COLUMNS = List.of("id", "principal", "read", "write", "admin", "created_at", "queries_per_second", "concurrent_queries");
+        private static final List<String> COLUMNS = List.of(
+                "id", "principal", "read", "write", "admin", "created_at", "queries_per_second", "concurrent_queries");
 
         @Mixin
         private ClusterOptions cluster;

@@ -60,8 +60,15 @@ final class ReadLoop {
         Read read = new Read(query, timeout);
         try {
             loop.execute(() -> {
-                open.add(read);
-                gather(read);
+                if (pace.admits(open.size(), System.nanoTime())) {
+                    open.add(read);
+                    gather(read);
+                } else {
+                    read.result.completeExceptionally(
+                            Problem.of(ErrorCode.OVERLOADED, "This client sends far more reads than the cluster answers")
+                                    .withRetryHint()
+                                    .toException());
+                }
             });
         } catch (RejectedExecutionException e) {
             read.result.completeExceptionally(Nodes.closed());

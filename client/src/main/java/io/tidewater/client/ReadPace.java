@@ -27,6 +27,12 @@ final class ReadPace {
     /** So a caller with few reads never runs out. */
     private static final int FREE_RETRIES_PER_SECOND = 10;
 
+    /**
+     * A mirror's answer costs a node little more than a refusal, so only the client can shed a flood of those. It does once its open
+     * reads and the last second's refusals have come to this many for a second.
+     */
+    static final int MAX_LOAD = 1 << 15;
+
     private static final int MAX_DOUBLINGS = 3;
 
     /** Reads a second that are worth another connection. */
@@ -50,11 +56,29 @@ final class ReadPace {
     private long windowNanos;
     private int reads;
     private long readsPerSecond;
+    private double recentRefusals;
+    private long fadedNanos;
+    private long firstFullNanos;
+    private long lastFullNanos;
 
     ReadPace(long nowNanos) {
         copies = new TokenBucket(SPARE_COPIES, 0, nowNanos);
         retries = new TokenBucket(SPARE_RETRIES, FREE_RETRIES_PER_SECOND, nowNanos);
         windowNanos = nowNanos;
+        fadedNanos = nowNanos;
+        lastFullNanos = nowNanos - WINDOW_NANOS;
+    }
+
+    /** Whether a new read may be sent beside so many. */
+    boolean admits(int openReads, long nowNanos) {
+        recentRefusals *= Math.max(0, 1 - (double) (nowNanos - fadedNanos) / WINDOW_NANOS);
+        fadedNanos = nowNanos;
+        if (openReads + recentRefusals < MAX_LOAD) {
+            return true;
+        }
+        firstFullNanos = nowNanos - lastFullNanos >= WINDOW_NANOS ? nowNanos : firstFullNanos;
+        lastFullNanos = nowNanos;
+        return nowNanos - firstFullNanos < WINDOW_NANOS;
     }
 
     /** Counts some reads, and says over how many nodes to spread them and the others that are open. */
@@ -94,8 +118,9 @@ final class ReadPace {
         return copies.tryTake(nowNanos);
     }
 
-    /** Asks leave to send a read again that was refused for overload. */
+    /** Counts a refusal for overload, and asks leave to send the read again. */
     boolean mayRetry(long nowNanos) {
+        recentRefusals++;
         return retries.tryTake(nowNanos);
     }
 

@@ -62,6 +62,21 @@ class ReadPaceTest {
         assertThat(retriesAt(2_000 * MILLI)).isEqualTo(20);
     }
 
+    @Test
+    void aBurstOfAnySizeIsSentButAFloodIsRefusedHere() {
+        assertThat(pace.admits(1_000_000, 0)).isTrue();
+        assertThat(pace.admits(1_000_000, 900 * MILLI)).isTrue();
+        assertThat(pace.admits(ReadPace.MAX_LOAD, 1_000 * MILLI)).isFalse();
+        assertThat(pace.admits(ReadPace.MAX_LOAD - 1, 1_000 * MILLI)).isTrue();
+
+        for (int refusal = 0; refusal < ReadPace.MAX_LOAD; refusal++) {
+            pace.mayRetry(1_000 * MILLI);
+        }
+        assertThat(pace.admits(0, 1_000 * MILLI)).isFalse();
+        assertThat(pace.admits(0, 1_100 * MILLI)).isTrue();
+        assertThat(pace.admits(1_000_000, 3_000 * MILLI)).isTrue();
+    }
+
     private int retriesAt(long nowNanos) {
         int retries = 0;
         while (pace.mayRetry(nowNanos)) {

@@ -1,12 +1,8 @@
 package io.tidewater.query;
 
-import io.tidewater.spi.sql.QueryQuota;
-import io.tidewater.spi.sql.Access;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.QueryPage;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.Sources;
@@ -27,6 +23,8 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.sql.SqlService;
@@ -38,6 +36,8 @@ import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
 import io.tidewater.sql.run.TripReads;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -61,7 +61,8 @@ public final class QueryPart implements AutoCloseable {
             MirroredReads mirrored,
             TripReads byTrips,
             List<TripServer<?, ?>> tripServers) {
-        this.shortReads = ((ShortReads) QueryPart::countAgainstQuota).orElse(mirrored).orElse(byTrips);
+        this.shortReads =
+                ((ShortReads) QueryPart::countAgainstQuota).orElse(mirrored).orElse(byTrips);
         this.tripServers = tripServers;
         this.mirrored = mirrored;
         this.scans = scans;

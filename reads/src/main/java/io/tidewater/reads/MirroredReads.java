@@ -1,5 +1,7 @@
 package io.tidewater.reads;
 
+import io.tidewater.scan.engine.QueryErrors;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
@@ -26,7 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Answers lookups and reads of views from mirrors. Whatever is unusual, every error included, is left to the general path. */
+/** Answers lookups and reads of views from mirrors. Whatever is unusual, every error but overload included, is left to the general path. */
 public final class MirroredReads implements ShortReads, AutoCloseable {
     private static final int MAX_SQL_CHARS = 16 << 10;
 
@@ -46,6 +48,8 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
     private final MirrorService mirrors;
     private final LongAdder answered;
     private final LongAdder declined;
+    private final LongAdder refusals;
+    private final AtomicInteger open = new AtomicInteger();
 
     public MirroredReads(Sources sources, Coordinator coordinator, Engine engine) {
         this.engine = engine;
@@ -60,6 +64,7 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
         answered = metrics.counter("short_reads_total", "Statements that were answered from a mirror");
         declined = metrics.counter(
                 "short_reads_declined_total", "Statements of a mirror's shape that took the general path");
+        refusals = metrics.counter("short_reads_refused_total", "Reads refused because too many waited for mirrors");
     }
 
     @Override
@@ -82,11 +87,16 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
 
     private CompletableFuture<Optional<QueryPage>> answer(
             Shape shape, List<@Nullable Object> params, QueryRequest request, Access access) {
+        if (open.get() >= MirrorService.MAX_OPEN_READS) {
+            refusals.increment();
+            return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
+        }
         Shape.Bound bound = access.allows(Access.Right.READ, shape.table()) ? bind(shape, params) : null;
         if (bound == null) {
             return DECLINED;
         }
         Read read = new Read(request, access, shape.table(), bound);
+        open.incrementAndGet();
         mirrors.find(bound.wanted(), request.timeoutMillis(), read);
         return read.answer;
     }
@@ -127,6 +137,7 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
 
         @Override
         public void accept(@Nullable Found found) {
+            open.decrementAndGet();
             if (found == null || !found.cut().cuts().getFirst().provesAll(request.after())) {
                 decline();
                 return;

@@ -30,8 +30,11 @@ public final class ReadQueue<R> {
     /** A calm interval makes up for this many, so an overload that only paused is soon shed again. */
     private static final int FORGETTING = 2;
 
-    /** So many may always wait. */
-    static final int FEW = 8;
+    /** A queue of no more is never taken for an overload. */
+    private static final int FEW = 8;
+
+    /** However slow the reads are, so many may wait, to keep their server busy. */
+    private static final int LEAST_ROOM = 2;
 
     /** Growth of under a tenth of the reads that were served is chance. */
     private static final int GROWTH_DIVISOR = 10;
@@ -160,7 +163,7 @@ public final class ReadQueue<R> {
         } else if (served > 0 && !isShedding()) {
             growingIntervals++;
         }
-        room = Math.max(FEW, served * TARGET_MILLIS / elapsedMillis);
+        room = Math.max(LEAST_ROOM, served * TARGET_MILLIS / elapsedMillis);
         intervalMillis = nowMillis;
         lengthAtStart = waiting.size();
         served = 0;

@@ -1,13 +1,11 @@
 package io.tidewater.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.tidewater.client.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Producer;
+import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
@@ -21,8 +19,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -265,8 +265,8 @@ class KeysTest {
         String key = limitedKey("rated", "queries_per_second");
         long startNanos = System.nanoTime();
         int answered = 0;
-        Answer answer;
-        while ((answer = sql(key, "FROM rated")).status() == 200) {
+        Answer answer = sql(key, "FROM rated");
+        for (; answer.status() == 200; answer = sql(key, "FROM rated")) {
             assertThat(++answered).isLessThanOrEqualTo(1 + (int) ((System.nanoTime() - startNanos) / 1_000_000_000));
         }
 
@@ -279,7 +279,8 @@ class KeysTest {
         try (TidewaterClient client = cluster.client().key(key).build()) {
             Query hasty = Query.of("FROM rated").timeout(Duration.ofMillis(450));
             InProcessCluster.eventually(() -> client.queryAsync(hasty)
-                    .handle((_, failure) -> failure != null && failure.getMessage().contains("queries a second"))
+                    .handle((_, failure) ->
+                            failure != null && failure.getMessage().contains("queries a second"))
                     .join());
         }
         assertThat(get(ADMIN, "/v1/keys").ok().toString()).contains("\"queries_per_second\":1");

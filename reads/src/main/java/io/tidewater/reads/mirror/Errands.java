@@ -18,7 +18,7 @@ final class Errands {
     static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long FIND_MILLIS = 2_500;
-    private static final int MAX_PARKED = 1 << 14;
+    private static final int MAX_PARKED = MirrorService.MAX_OPEN_READS;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An owner's twin is asked too once it takes twice as long as is usual, and at least this long. */

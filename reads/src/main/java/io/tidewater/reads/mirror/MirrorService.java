@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * work is done on one thread, which also has the sockets for it.
  */
 public final class MirrorService implements AutoCloseable {
+    /** Of the reads that a node coordinates. More would wait for over half a second even at its peak. */
+    public static final int MAX_OPEN_READS = 1 << 15;
+
     /** A node that wants a copy stands for so many reads that its owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;
 

@@ -6,7 +6,8 @@ import java.util.function.Predicate;
 
 /** A mirror's reads. Each waits for a round that begins after it has come. The mirrors' thread owns it. */
 final class WaitingReads {
-    private static final int MAX_WAITING = 1 << 14;
+    /** Above what a node lets in, so that its own reads are refused there and do not overflow into a dearer path. */
+    private static final int MAX_WAITING = 2 * MirrorService.MAX_OPEN_READS;
 
     record Read(Wanted wanted, Found.Listener listener, long untilNanos) {}
 

@@ -58,6 +58,9 @@ final class Departures<R extends Departures.Read> {
         final ReadQueue<R> waiting;
         int running;
 
+        /** Whether different reads share its trips. Those that cannot are large, and more at once would only slow each. */
+        boolean isShared;
+
         /** Whether its last trip was turned back. The times count only then. */
         boolean isTroubled;
 
@@ -75,7 +78,7 @@ final class Departures<R extends Departures.Read> {
         boolean mayLeave(Limits limits, long nowMillis) {
             return isTroubled
                     ? running == 0 && nowMillis - lastTroubleMillis >= SCOUT_GAP_MILLIS
-                    : running < limits.ofCompany() * (waiting.size() < MAX_READS_IN_TRIP ? 1 : BACKLOG_FACTOR);
+                    : running < limits.ofCompany() * (isShared && waiting.size() >= MAX_READS_IN_TRIP ? BACKLOG_FACTOR : 1);
         }
 
         boolean isIdle(long nowMillis) {
@@ -125,6 +128,7 @@ final class Departures<R extends Departures.Read> {
             Line<R> line = entry.getValue();
             List<R> reads = line.mayLeave(limits, nowMillis) ? take(line, limits, nowMillis) : List.of();
             if (!reads.isEmpty()) {
+                line.isShared = reads.getFirst().party() == null;
                 line.running++;
                 running++;
                 lines.putLast(entry.getKey(), line);

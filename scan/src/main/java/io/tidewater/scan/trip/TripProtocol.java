@@ -116,7 +116,9 @@ public final class TripProtocol {
                 (value, out) -> {
                     Codecs.BYTES.encode(encoded.get(value.shape(), Records::toBytes), out.writeLong(value.tableId()));
                     READS.encode(value.reads(), out.writeLong(value.version()));
-                    out.writeInt(value.maxBytes()).writeInt(value.timeoutMillis()).writeBoolean(value.fetches());
+                    out.writeInt(value.maxBytes())
+                            .writeInt(value.timeoutMillis())
+                            .writeBoolean(value.fetches());
                 },
                 in -> new Order<>(
                         in.readLong(),

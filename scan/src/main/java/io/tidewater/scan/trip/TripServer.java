@@ -1,7 +1,5 @@
 package io.tidewater.scan.trip;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,21 +84,34 @@ public final class TripServer<S, P> implements AutoCloseable {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("A node has too many reads waiting"));
         }
         return own.supply(() -> {
-            places.release();
-            return readAll(order.withoutFetching(), stop, fresh, deadline);
-        }).thenCompose(rows -> order.fetches() ? fetchRest(order, stop, fresh, rows, deadline) : CompletableFuture.completedFuture(rows))
-        .thenApply(rows -> new Answer(schemaVersion, through, rows));
+                    places.release();
+                    return readAll(order.withoutFetching(), stop, fresh, deadline);
+                })
+                .thenCompose(rows -> order.fetches()
+                        ? fetchRest(order, stop, fresh, rows, deadline)
+                        : CompletableFuture.completedFuture(rows))
+                .thenApply(rows -> new Answer(schemaVersion, through, rows));
     }
 
     /** Fills in the reads that have no rows, as far as the answer has room. */
     private CompletableFuture<List<@Nullable List<ColumnBatch>>> fetchRest(
-            Order<S> order, Stop<P> stop, PositionRanges fresh, List<@Nullable List<ColumnBatch>> all, Deadline deadline) {
+            Order<S> order,
+            Stop<P> stop,
+            PositionRanges fresh,
+            List<@Nullable List<ColumnBatch>> all,
+            Deadline deadline) {
         AtomicLong leftBytes = new AtomicLong(
                 order.maxBytes() - all.stream().mapToLong(TripServer::sizeBytes).sum());
         CompletableFuture<?>[] fetches = IntStream.range(0, all.size())
-                .filter(index -> all.get(index) == null && !stop.stored().get(index).isEmpty() && leftBytes.get() > 0)
+                .filter(index ->
+                        all.get(index) == null && !stop.stored().get(index).isEmpty() && leftBytes.get() > 0)
                 .mapToObj(index -> fetchers.supply(() -> {
-                    List<ColumnBatch> rows = read(order, order.reads().get(index), fresh, stop.stored().get(index), deadline);
+                    List<ColumnBatch> rows = read(
+                            order,
+                            order.reads().get(index),
+                            fresh,
+                            stop.stored().get(index),
+                            deadline);
                     all.set(index, leftBytes.getAndAdd(-sizeBytes(rows)) > 0 ? rows : null);
                     return index;
                 }))

@@ -60,7 +60,9 @@ public final class Trips {
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
         this.trips = node.metrics().counter("trips_total", "Trips that this node has sent for short reads");
         this.retries = node.metrics()
-                .counter("trip_retries_total", "Short reads that a late node or a missing file made wait for another trip");
+                .counter(
+                        "trip_retries_total",
+                        "Short reads that a late node or a missing file made wait for another trip");
         int missRate = MISSES_PER_CORE_SECOND * node.cores();
         this.misses = new TokenBucket(missRate, missRate, System.nanoTime());
         int perSecond = DETOURS_PER_CORE_SECOND * node.cores();

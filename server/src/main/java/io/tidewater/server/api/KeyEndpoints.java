@@ -1,7 +1,5 @@
 package io.tidewater.server.api;
 
-import java.util.Objects;
-import io.tidewater.spi.sql.QueryQuota;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,10 +15,12 @@ import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryQuota;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 
 /** Creates, lists and revokes API keys. All three need the admin right on all tables. */

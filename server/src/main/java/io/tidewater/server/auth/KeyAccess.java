@@ -1,10 +1,10 @@
 package io.tidewater.server.auth;
 
-import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Access.Right;
+import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.spi.table.TableDefinition;
 
 /** The rights of one key. It looks the key up at every check, so a revocation reaches connections that are open. */

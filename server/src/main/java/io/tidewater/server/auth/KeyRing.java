@@ -1,7 +1,5 @@
 package io.tidewater.server.auth;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidewater.spi.sql.QueryQuota;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
@@ -12,11 +10,13 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.sql.QueryQuota;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's API keys, as this node last heard them from the controller. Only changing them blocks. */
@@ -54,7 +54,14 @@ public final class KeyRing {
         String id = Secrets.randomHex(ID_BYTES);
         String text = TEXT_PREFIX + id + "_" + Secrets.random();
         boolean isLimited = !limits.equals(QueryQuota.Limits.NONE);
-        ApiKey key = new ApiKey(isLimited ? ApiKey.LIMITED_FORMAT : ApiKey.PLAIN_FORMAT, id, principal, System.currentTimeMillis(), grants, KeyHashes.of(text), isLimited ? limits : null);
+        ApiKey key = new ApiKey(
+                isLimited ? ApiKey.LIMITED_FORMAT : ApiKey.PLAIN_FORMAT,
+                id,
+                principal,
+                System.currentTimeMillis(),
+                grants,
+                KeyHashes.of(text),
+                isLimited ? limits : null);
         Audit.run(
                 by,
                 "create key %s of %s".formatted(id, principal),
