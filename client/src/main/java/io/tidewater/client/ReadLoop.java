@@ -64,10 +64,10 @@ final class ReadLoop {
                     open.add(read);
                     gather(read);
                 } else {
-                    read.result.completeExceptionally(
-                            Problem.of(ErrorCode.OVERLOADED, "This client sends far more reads than the cluster answers")
-                                    .withRetryHint()
-                                    .toException());
+                    read.result.completeExceptionally(Problem.of(
+                                    ErrorCode.OVERLOADED, "This client sends far more reads than the cluster answers")
+                            .withRetryHint()
+                            .toException());
                 }
             });
         } catch (RejectedExecutionException e) {

@@ -1,7 +1,5 @@
 package io.tidewater.reads;
 
-import io.tidewater.scan.engine.QueryErrors;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
@@ -12,6 +10,7 @@ import io.tidewater.reads.mirror.Sources;
 import io.tidewater.reads.statement.Shape;
 import io.tidewater.reads.statement.Shapes;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 

@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReadAdmissionTest {
-    private static final String TABLE = "(id BIGINT, ts TIMESTAMP, wh BIGINT) WITH (partitions = 6, key = 'id', time = 'ts')";
-    private static final String ROWS = "INSERT INTO t SELECT i % 1000, TIMESTAMP '2026-01-01', i FROM range(20000) r(i)";
+    private static final String TABLE =
+            "(id BIGINT, ts TIMESTAMP, wh BIGINT) WITH (partitions = 6, key = 'id', time = 'ts')";
+    private static final String ROWS =
+            "INSERT INTO t SELECT i % 1000, TIMESTAMP '2026-01-01', i FROM range(20000) r(i)";
 
     @TempDir
     private Path directory;
@@ -32,7 +34,8 @@ class ReadAdmissionTest {
             String scan = "EXPLAIN SELECT median(wh) FROM t WHERE ";
 
             assertThat(cluster.sql(0, scan + "ts >= '2020-01-01'").toString()).contains("as a long query");
-            assertThat(cluster.sql(0, scan + "ts >= '2020-01-01' AND id = 1").toString()).contains("as a short query");
+            assertThat(cluster.sql(0, scan + "ts >= '2020-01-01' AND id = 1").toString())
+                    .contains("as a short query");
             InProcessCluster.eventually(
                     () -> cluster.sql(0, scan + "ts >= '2026-06-01'").toString().contains("as a short query"));
         }
@@ -49,7 +52,8 @@ class ReadAdmissionTest {
             cluster.post(0, "/v1/sql", Map.of("sql", sql, "params", List.of(1))).ok();
             CompletableFuture<Answer> endless = send(cluster, sql, 1L << 50);
             String running = "SELECT query_id FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT sum%'";
-            InProcessCluster.eventually(() -> !cluster.sql(1, running).get("rows").isEmpty());
+            InProcessCluster.eventually(
+                    () -> !cluster.sql(1, running).get("rows").isEmpty());
             CompletableFuture<Answer> waiting = send(cluster, sql, 1);
             InProcessCluster.eventually(() -> cluster.metric(0, "queries_waiting") == 1);
             long begun = cluster.metric(0, "queries_total");
@@ -104,7 +108,8 @@ class ReadAdmissionTest {
     private static void askCrowd(TidewaterClient client) {
         List<CompletableFuture<QueryResult>> answers = new ArrayList<>();
         IntStream.range(0, 300)
-                .forEach(id -> answers.add(client.queryAsync(Query.of("(SELECT count(*), min(wh) FROM t WHERE id = $1)", id))));
+                .forEach(id -> answers.add(
+                        client.queryAsync(Query.of("(SELECT count(*), min(wh) FROM t WHERE id = $1)", id))));
         for (int id = 0; id < answers.size(); id++) {
             assertThat(answers.get(id).join().toList())
                     .map(row -> List.of(row.get(0), row.get(1)))
@@ -114,11 +119,15 @@ class ReadAdmissionTest {
 
     private static void fill(TidewaterClient client) {
         client.query("CREATE TABLE t " + TABLE);
-        client.whenReached("durable", List.of(client.query(ROWS).write().orElseThrow().token())).join();
+        client.whenReached(
+                        "durable",
+                        List.of(client.query(ROWS).write().orElseThrow().token()))
+                .join();
     }
 
     private static CompletableFuture<Answer> send(InProcessCluster cluster, String sql, long count) {
         return CompletableFuture.supplyAsync(
-                () -> cluster.post(0, "/v1/sql", Map.of("sql", sql, "params", List.of(count))), Thread::startVirtualThread);
+                () -> cluster.post(0, "/v1/sql", Map.of("sql", sql, "params", List.of(count))),
+                Thread::startVirtualThread);
     }
 }

@@ -291,8 +291,9 @@ final class Mirror implements Holding {
         if (rounds.takeMoved()
                 || cut == null
                 || !floors.equals(cut.cuts().getFirst().floors())) {
-            cut = Token.of(
-                    List.of(new Cut(subject.tableId(), rounds.positions().clone(), subject.schemaVersion(), floors)));
+            cut = Token.of(List.of(
+                            new Cut(subject.tableId(), rounds.positions().clone(), subject.schemaVersion(), floors)))
+                    .inHistory(sources.cluster().state().history().id());
         }
         return cut;
     }

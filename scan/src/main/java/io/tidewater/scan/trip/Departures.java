@@ -78,7 +78,9 @@ final class Departures<R extends Departures.Read> {
         boolean mayLeave(Limits limits, long nowMillis) {
             return isTroubled
                     ? running == 0 && nowMillis - lastTroubleMillis >= SCOUT_GAP_MILLIS
-                    : running < limits.ofCompany() * (isShared && waiting.size() >= MAX_READS_IN_TRIP ? BACKLOG_FACTOR : 1);
+                    : running
+                            < limits.ofCompany()
+                                    * (isShared && waiting.size() >= MAX_READS_IN_TRIP ? BACKLOG_FACTOR : 1);
         }
 
         boolean isIdle(long nowMillis) {
