@@ -16,4 +16,8 @@ lets one new row's fate depend on others: windows, self-joins, and the absence o
 places, and a column in doubt counts as a subtotal, so a mistake refuses too much. It runs before a follower begins to wait, and only for requests with `since` or `follow`.
 `LIMIT` stays allowed with `since` alone, where it is how people look at a few new rows.
 
+**Narrowed to `follow`.** It first landed for `since` too ("Refuse what is wrong on increments under since and follow"). That refused a bill that removes the duplicates among one day's
+rows with a window, or keeps meters with `HAVING count(*) = 96`. Both are exact, 0.4.0's manual promises them, and there the caller has chosen the two cuts.
+A follower's increments are arbitrary, so only there can no user mean it. A loop over `since` keeps the trap, and the manual says what its aggregates see.
+
 **Test.** `IncrementsTest`.

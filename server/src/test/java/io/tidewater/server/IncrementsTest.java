@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Which statements {@code since} and {@code follow} take. Meter 1 has used 600 Wh three times, and only the last is new. */
+/** Which statements {@code follow} takes. Meter 1 has used 600 Wh three times, and only the last is new. */
 class IncrementsTest {
     private static InProcessCluster cluster;
     private static TidewaterClient client;
@@ -33,13 +33,10 @@ class IncrementsTest {
         client = cluster.client().build();
         List.of(
                         "CREATE TABLE r (meter INTEGER, wh INTEGER)",
-                        "CREATE TABLE caps (meter INTEGER, cap INTEGER)",
                         "CREATE MATERIALIZED VIEW used AS SELECT meter, sum(wh) AS wh FROM r WHERE wh > 0 GROUP BY 1",
                         "CREATE MATERIALIZED VIEW heavy AS SELECT meter FROM r GROUP BY 1 HAVING sum(wh) > 1000",
-                        "CREATE MATERIALIZED VIEW highest AS SELECT meter, max(cap) AS cap FROM caps GROUP BY 1",
                         "CREATE VIEW alerts AS FROM used WHERE wh > 1000",
                         "CREATE VIEW renamed AS SELECT meter AS wh, wh / 1000 AS kwh FROM used",
-                        "INSERT INTO caps VALUES (1, 500), (2, 500)",
                         "INSERT INTO r VALUES (1, 600), (1, 600)")
                 .forEach(client::query);
         cut = client.query("FROM r").cut();
@@ -103,13 +100,16 @@ class IncrementsTest {
             WITH RECURSIVE t(n) AS (SELECT 1 UNION SELECT wh FROM t JOIN r ON meter = n) FROM t   | a recursive
             """)
     void whatIsWrongOnIncrementsIsRefused(String sql, String reason) {
-        client.query(sql).close();
+        client.query(withCaps(sql).since(cut)).close();
 
-        assertRefused(Query.of(sql).since(cut), reason);
-        boolean isOfOneTable = !sql.contains("caps");
-        if (isOfOneTable) {
-            assertRefused(Query.of(sql).follow(Level.REPLICATED), reason);
-        }
+        assertRefused(withCaps(sql).since(cut).follow(Level.REPLICATED), reason);
+    }
+
+    @Test
+    void aReadBetweenTwoCutsTakesItsRowsForTheWholeTable() {
+        Query query = Query.of("SELECT meter, sum(wh) FROM r GROUP BY 1 HAVING count(*) = 1");
+
+        assertThat(Answer.of(client.query(query.since(cut))).rows()).hasToString("[[1, 600]]");
     }
 
     @ParameterizedTest
@@ -133,7 +133,9 @@ class IncrementsTest {
             SELECT n FROM r JOIN (SELECT meter, rank() OVER (ORDER BY meter) AS n FROM caps) USING (meter) | [[1]]
             """)
     void theRestIsAnsweredFromTheNewRows(String sql, String rows) {
-        assertThat(Answer.of(client.query(Query.of(sql).since(cut))).rows()).hasToString(rows);
+        assertThat(Answer.of(client.query(withCaps(sql).since(cut).follow(Level.REPLICATED)))
+                        .rows())
+                .hasToString(rows);
     }
 
     @Test
@@ -143,8 +145,14 @@ class IncrementsTest {
             client.query(alert).close();
         }
 
-        assertRefused(alert.since(cut), "a condition");
         assertRefused(alert.follow(Level.REPLICATED), "a condition");
+    }
+
+    private static Query withCaps(String sql) {
+        return Query.of(!sql.matches(".*(caps|highest).*") ? sql : """
+                WITH caps(meter, cap) AS (VALUES (1, 500), (2, 500)),
+                  highest AS (SELECT meter, max(cap) AS cap FROM caps GROUP BY 1)
+                """ + sql);
     }
 
     private static void assertRefused(Query query, String reason) {

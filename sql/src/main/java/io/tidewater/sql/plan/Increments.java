@@ -18,14 +18,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a statement that would go wrong if it ran on one increment of a table after another, as under {@code since} and
- * {@code follow}. New rows may be filtered, joined to whole tables and aggregated. But nothing may be decided by such an aggregate, which
+ * Refuses a statement that would go wrong if it ran on one increment of a table after another, as under
+ * {@code follow}. New rows may be filtered, joined to constants and aggregated. But nothing may be decided by such an aggregate, which
  * is only a subtotal, or by a new row's neighbours, which may be in another increment.
  */
 public final class Increments {
@@ -38,14 +37,10 @@ public final class Increments {
 
     private Increments() {}
 
-    /**
-     * Fails with INVALID_REQUEST.
-     *
-     * @param isIncremental by a table's ID, whether only its new rows are read
-     */
-    public static void check(ParsedSelect statement, Map<String, Source> sources, LongPredicate isIncremental) {
+    /** Fails with INVALID_REQUEST. */
+    public static void check(ParsedSelect statement, Map<String, Source> sources) {
         Increments increments = new Increments();
-        sources.forEach((name, source) -> increments.relations.put(name, ofSource(source, isIncremental)));
+        sources.forEach((name, source) -> increments.relations.put(name, ofSource(source)));
         increments.ofQuery(statement.query(), Names.NONE);
     }
 
@@ -62,13 +57,10 @@ public final class Increments {
         }
     }
 
-    private static Lineage ofSource(Source source, LongPredicate isIncremental) {
+    private static Lineage ofSource(Source source) {
         return switch (source) {
-            case Source.Table table ->
-                Lineage.of(
-                        source.columns(), isIncremental.test(table.definition().id()));
-            case Source.View view
-            when isIncremental.test(view.table().id()) -> {
+            case Source.Table _ -> Lineage.of(source.columns(), true);
+            case Source.View view -> {
                 Increments inView = new Increments();
                 inView.relations.put(
                         ViewCompiler.INPUT,
@@ -114,7 +106,7 @@ public final class Increments {
         if (isWrong) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "'since' and 'follow' read only new rows, and %s. Run this on all rows, with the increment's cut as 'at', or leave that part to the client"
+                    "'follow' reads only new rows, and %s. Run this on all rows, with the increment's cut as 'at', or leave that part to the client"
                             .formatted(reason));
         }
     }

@@ -41,19 +41,18 @@ final class Since {
         }
     }
 
-    /** Refuses a statement that the request would run on increments, if it is not right on them. */
+    /** Refuses to follow a statement that is not right on increments. With {@code since} alone, the caller chooses the rows. */
     static void requireIncremental(
             QueryRequest request, ParsedSelect statement, Supplier<Map<String, Source>> sources) {
-        if (request.follow() != null && statement.isLimited()) {
+        if (request.follow() == null) {
+            return;
+        }
+        if (statement.isLimited()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
                     "'follow' takes no LIMIT or OFFSET, since the result's cut would pass the rows that were left out");
         }
-        if (request.follow() != null || !request.since().isEmpty()) {
-            Since since = new Since(request.since(), List.of());
-            Increments.check(
-                    statement, sources.get(), tableId -> request.follow() != null || since.starts.containsKey(tableId));
-        }
+        Increments.check(statement, sources.get());
     }
 
     /** A cut that is not below the start. One that does not fit the table is refused when it is read. */
