@@ -8,4 +8,4 @@
 
 **Fix.** None. Changing those casts anyway refused `trim($1)::timestamptz`. Later the rewrite was undone.
 
-**Test.** `PostgresCastsTest.expectedFailureOfAColumnsTextThatIsCast`, since every such cast now loses it.
+**Test.** `PostgresCastsTest.aColumnsTextIsCastAsInPostgres`, which [the typed pass](../postgres-dialect.md) passes.

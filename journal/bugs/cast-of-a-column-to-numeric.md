@@ -13,4 +13,6 @@
 **What was weighed, and not built.** One wider type for all would overflow in products that work today. Leaving the cast out fails for text, and makes a DOUBLE's sum inexact.
 The bound plan could tell the operand's type and so mend decimals, but no DECIMAL holds every DOUBLE or every text.
 
-**Tests.** `PostgresCastsTest.aNumberInParenthesesKeepsItsScaleAfterDistinct`, `aCastToNumericIsRoundedOnlyOnce`, and `expectedFailureOfAColumnThatIsCastToABareNumeric` for what is left.
+**Tests.** `PostgresCastsTest.aNumberInParenthesesKeepsItsScaleAfterDistinct`, `aCastToNumericIsRoundedOnlyOnce`, and `aColumnThatIsCastToABareNumericKeepsItsScale` for what is left.
+
+**Later.** [The typed pass](../postgres-dialect.md) fixed what was left, for columns and expressions too.

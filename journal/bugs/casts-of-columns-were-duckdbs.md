@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a cast of a column loses its places, its PM or its bytes
 
-**Found by** independent testers (models), on the clients and connectors. **Open: a fix was built and undone.**
+**Found by** independent testers (models), on the clients and connectors. Fixed at the second attempt, by [a typed pass over the tree](../postgres-dialect.md).
 
 **How it shows.** `x::numeric` of 1.23456 gives 1.235, `clock::time` of `02:00:00 PM` gives 02:00, and `s::bytea` of `\x0105` gives three bytes.
 
@@ -22,4 +22,4 @@ Then two independent testers (models) read it, one after the other:
 **Why it was undone.** Its second round again stored wrong values for statements that 0.3.0 answered rightly, and what a cast meant came to depend on the rest of its statement.
 The old behaviour is DuckDB's, the same everywhere, and in the manual. A sound fix needs the casts in the bound plan, not in the text.
 
-**Tests.** `PostgresCastsTest.expectedFailureOfAColumnThatIsCastToABareNumeric` and `expectedFailureOfAColumnsTextThatIsCast`.
+**Tests.** `PostgresCastsTest.aColumnThatIsCastToABareNumericKeepsItsScale` and `aColumnsTextIsCastAsInPostgres`.

@@ -8,4 +8,4 @@
 
 **Fix.** The rewrite was undone.
 
-**Test.** None, since the code is gone.
+**Test.** `PostgresCastsTest.aLongInsertCanCastEveryValue`.

@@ -10,4 +10,6 @@
 
 **What is left.** A column's text is cast as DuckDB casts it, as the manual says. Rewriting every cast into an expression that reads both spellings was not tried.
 
-**Tests.** `PostgresCastsTest.aConstantThatIsCastByWayOfTextKeepsItsMeaning`, and `expectedFailureOfAColumnsTextThatIsCast` for what is left.
+**Tests.** `PostgresCastsTest.aConstantThatIsCastByWayOfTextKeepsItsMeaning`, and `aColumnsTextIsCastAsInPostgres` for what is left.
+
+**Later.** [The typed pass](../postgres-dialect.md) fixed what was left, for columns and expressions too.

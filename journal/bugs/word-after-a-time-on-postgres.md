@@ -16,4 +16,6 @@ Literals are found in the same way as [bare bytes](bare-bytes-in-rows-and-keys.m
 
 **Cost.** A statement with such a literal is bound once more. An `INSERT ... VALUES` binds one row.
 
-**Tests.** In `PostgresCastsTest`: `aParametersWordOrZoneMeansWhatItDoesInPostgresWhereverItStands`, `aLiteralsWordMeansWhatItDoesInPostgres`, and `expectedFailureOfAColumnsTextThatIsCast` for what is left. `ParameterValuesTest.aTimeOfDayKeepsItsAmOrPm`.
+**Tests.** In `PostgresCastsTest`: `aParametersWordOrZoneMeansWhatItDoesInPostgresWhereverItStands`, `aLiteralsWordMeansWhatItDoesInPostgres`, and `aColumnsTextIsCastAsInPostgres` for what is left. `ParameterValuesTest.aTimeOfDayKeepsItsAmOrPm`.
+
+**Later.** [The typed pass](../postgres-dialect.md) fixed what was left, for columns and expressions too.

@@ -97,7 +97,7 @@ class PostgresCastsTest extends PostgresFixture {
                 "price = CAST('0.00012' AS numeric) AND price = numeric '0.00012'",
                 "price = '0.00012'::numeric::numeric AND price = ('{0.00012}'::numeric[]::numeric[])[1]",
                 "-price = CAST(-0.00012 AS numeric) AND -price = (-0.00012)::numeric AND price = ('0.00012')::numeric",
-                "b = '\\x0102'::pg_catalog.bytea AND abs(-0.00012)::numeric = 0",
+                "b = '\\x0102'::pg_catalog.bytea AND abs(-0.00012)::numeric = price",
                 "100000 * CAST('100000' AS numeric) = 10000000000 AND 7 // decimal '2' = 3.5",
                 "float '0.1234567890123' = 0.1234567890123e0",
                 "E'Z\\u00fcrich \\U0001F600\\u0027\\\\u0041' = 'Zürich \uD83D\uDE00''\\u0041'"
@@ -304,19 +304,20 @@ class PostgresCastsTest extends PostgresFixture {
         run("INSERT INTO said SELECT " + values);
         assertThat(run("SELECT ts, note, hex(b), count(*) FROM said GROUP BY ALL"))
                 .containsExactly("2027-07-05 14:00:00|2027-07-05 02:00:00 PM|01|2");
-        assertThat(stateOf(() -> run("SELECT x, x::TIME FROM (SELECT '02:00:00 PM' AS x)")))
-                .isEqualTo("42601");
+        assertThat(run("SELECT x, x::TIME FROM (SELECT '02:00:00 PM' AS x)")).containsExactly("02:00:00 PM|14:00:00");
     }
 
-    /** A known issue: a column's text is cast as DuckDB casts it. PostgreSQL gives 14:00, and the bytes 01 and 05. */
     @Test
-    void expectedFailureOfAColumnsTextThatIsCast() throws SQLException {
+    void aColumnsTextIsCastAsInPostgres() throws SQLException {
         run("CREATE TABLE raw (clock TEXT, bytes TEXT)");
         run("INSERT INTO raw VALUES ('02:00:00 PM', '\\x0105')");
-        assertThat(run("SELECT clock::time, hex(bytes::bytea) FROM raw")).containsExactly("02:00:00|013035");
+        assertThat(run("SELECT clock::time, hex(bytes::bytea) FROM raw")).containsExactly("14:00:00|0105");
+        for (String text : List.of("coalesce(clock, ?)", "coalesce(nullif(clock, clock), ?)", "trim(?)")) {
+            assertThat(withText("SELECT %s::time FROM raw".formatted(text), "02:00:00 PM"))
+                    .containsExactly("14:00:00");
+        }
     }
 
-    /** A known issue: this is DuckDB's answer. PostgreSQL gives 1.23456. */
     @Test
     void roundingKeepsTheDigitsOfWhatIsComputed() throws SQLException {
         for (String condition : List.of(
@@ -350,18 +351,40 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
-    void expectedFailureOfAColumnThatIsCastToABareNumeric() throws SQLException {
-        assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.235");
+    void aColumnThatIsCastToABareNumericKeepsItsScale() throws SQLException {
+        assertThat(run("SELECT x::numeric FROM (SELECT 1.23456 AS x)")).containsExactly("1.23456");
     }
 
-    /** A known issue: the parameter keeps its time of day. PostgreSQL makes a date of it, and finds the row both times. */
     @ParameterizedTest
     @ValueSource(strings = {"day IN (?, tz)", "day = ?"})
-    void expectedFailureOfAnUntypedTimeThatIsComparedWithADate(String condition) throws SQLException {
+    void anUntypedTimeThatIsComparedWithADateIsADate(String condition) throws SQLException {
         createMoments();
         String sql = "SELECT count(*) FROM moments WHERE " + condition;
         assertThat(withText(sql, "2027-07-05")).containsExactly("1");
-        assertThat(withText(sql, "2027-07-05 01:00:00 CET")).containsExactly("0");
+        assertThat(withText(sql, "2027-07-05 01:00:00 CET")).containsExactly("1");
+        assertThat(withText(sql, "2027-07-05 10:00:00")).containsExactly("1");
+    }
+
+    @Test
+    void aCastHasTheTypeOfItsOwnOperand() throws SQLException {
+        run("CREATE TABLE namesakes (x DECIMAL(10,5), t TEXT)");
+        run("INSERT INTO namesakes VALUES (0.10001, '2027-07-05 01:00 PM'), (0.2, '2027-07-05 11:00 AM')");
+        assertThat(run("SELECT sum(x::numeric), (SELECT x::numeric > 0 FROM (SELECT 1e-9::float AS x)) FROM namesakes"))
+                .containsExactly("0.30001|t");
+        assertThat(run("SELECT e.t::timestamp FROM namesakes e GROUP BY t::timestamp ORDER BY t::timestamp"))
+                .containsExactly("2027-07-05 11:00:00", "2027-07-05 13:00:00");
+        assertThat(
+                        run(
+                                "SELECT x::numeric, NULL::numeric, list_sum([n::numeric FOR n IN [1]]) FROM namesakes ORDER BY 1 LIMIT 1"))
+                .containsExactly("0.10001|null|1.000");
+    }
+
+    @Test
+    void aLongInsertCanCastEveryValue() throws SQLException {
+        run("CREATE TABLE casting (x DECIMAL(10,5), ts TIMESTAMP)");
+        String row = "((1.5::float + 1)::numeric, trim(' 2027-07-05 01:00 PM')::timestamp)";
+        run("INSERT INTO casting VALUES " + row + (", " + row).repeat(999));
+        assertThat(run("SELECT sum(x), min(ts) FROM casting")).containsExactly("2500.00000|2027-07-05 13:00:00");
     }
 
     @Test

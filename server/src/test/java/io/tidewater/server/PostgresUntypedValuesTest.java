@@ -104,9 +104,17 @@ class PostgresUntypedValuesTest extends PostgresFixture {
     }
 
     @Test
-    void aParameterThatIsComparedWithADateKeepsItsTimeOfDay() throws SQLException {
+    void aParameterThatIsComparedWithADateKeepsItsTimeOfDayOnlyInDuckDbsDialect() throws SQLException {
         createSamples(connection);
-        for (String condition : List.of("day = @", "(day, 1) = (@, 1)", "day = (SELECT @)")) {
+        // PostgreSQL refuses this, since the subquery gives text.
+        assertThat(answer(connection, "day = (SELECT @)", "2027-07-05 10:00:00+02", true))
+                .isEqualTo("0");
+        for (String condition : List.of("day = @", "(day, 1) = (@, 1)")) {
+            run("RESET tidewater.dialect");
+            assertThat(answer(connection, condition, "2027-07-05 10:00:00+02", true))
+                    .isEqualTo(answer(connection, "day = @", "2027-07-05", true))
+                    .isNotEqualTo("0");
+            run("SET tidewater.dialect = 'duckdb'");
             assertThat(answer(connection, condition, "2027-07-05 10:00:00+02", true))
                     .isEqualTo("0");
         }

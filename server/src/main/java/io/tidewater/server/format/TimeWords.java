@@ -28,8 +28,8 @@ public final class TimeWords {
             "CDT-05 MDT-06 PDT-07 AKST-09 AKDT-08");
 
     /** Those that stay DuckDB's zones, most of them with summer time, except on the PostgreSQL port. */
-    private static final Map<String, String> ZONES =
-            offsets("WET+00 CET+01 MET+01 EET+02 IST+02 ART-03 ACT-05 EST-05 CST-06 MST-07 PST-08 HST-10");
+    private static final Map<String, String> ZONES = offsets(
+            "WET+00 CET+01 MET+01 EET+02 IST+02 ART-03 ACT-05 EST-05 CST-06 MST-07 PST-08 HST-10 JST+09 EAT+03");
 
     private TimeWords() {}
 
@@ -57,6 +57,11 @@ public final class TimeWords {
         return ABBREVIATIONS.get(abbreviation.toUpperCase(Locale.ROOT));
     }
 
+    /** An abbreviation's offset in PostgreSQL, such as {@code +05:30}. It is in capitals. */
+    public static @Nullable String offsetOfAny(String abbreviation) {
+        return ABBREVIATIONS.getOrDefault(abbreviation, ZONES.get(abbreviation));
+    }
+
     private static @Nullable Matcher partsOf(String text) {
         if (text.length() > MAX_CHARS || text.indexOf(':') < 0) {
             return null;
@@ -68,7 +73,7 @@ public final class TimeWords {
     private static @Nullable String offsetInPostgres(String zone) {
         Matcher parts = FROM_UTC.matcher(zone);
         if (!parts.matches()) {
-            return ABBREVIATIONS.getOrDefault(zone, ZONES.get(zone));
+            return offsetOfAny(zone);
         }
         return (parts.group(1).equals("+") ? "-" : "+")
                 + twoDigits(Integer.parseInt(parts.group(2)))

@@ -54,10 +54,6 @@ public final class Confinement {
         return CLOCK_WORDS.containsKey(Identifiers.fold(name));
     }
 
-    static Query apply(Query query) {
-        return apply(query, SqlDialect.DUCKDB);
-    }
-
     static Query apply(Query query, SqlDialect dialect) {
         query.blocks().forEach(Expansion::check);
         return withoutSchemas(keepNames(query)).rewrite(block -> {

@@ -10,7 +10,6 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
-import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
@@ -31,12 +30,12 @@ public final class ViewCompiler {
     private static final int CACHED_PLANS = 1024;
 
     private final Engine engine;
-    private final Parser parser;
+    private final Dialects dialects;
     private final Memo<ViewDefinition, ViewPlan> plans = new Memo<>(CACHED_PLANS);
 
     public ViewCompiler(Engine engine) {
         this.engine = engine;
-        this.parser = new Parser(engine);
+        this.dialects = new Dialects(engine);
     }
 
     /** The one table that a view's SELECT reads. */
@@ -67,7 +66,7 @@ public final class ViewCompiler {
     }
 
     private ViewPlan split(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        Query written = Confinement.apply(parser.parse(view.sql(), deadline));
+        Query written = dialects.definition(table, view, deadline);
         Relation.Table named = tableOf(written);
         String alias = named.alias().orNamed(named.name()).name();
         Relation.Table rows = Relation.Table.of(INPUT, alias);

@@ -37,7 +37,6 @@ public final class CatalogRewriter {
     private static final Set<String> BARE_FUNCTIONS =
             Set.of("current_user", "session_user", "current_role", "current_schema", "current_catalog");
     private static final Set<String> ROW_FUNCTIONS = Set.of("generate_series", "unnest", "string_to_array");
-    private static final Set<String> REGEX_OPERATORS = Set.of("~", "!~", "~*", "!~*");
     private static final Set<String> AFTER_ITEMS = Set.of(",", "from", "union", "where", "order", "limit");
     private static final Map<String, String> TYPES =
             Map.of("oid", "BIGINT", "name", "TEXT", "regproc", "TEXT", "regnamespace", "TEXT", "char", "TEXT");
@@ -233,10 +232,7 @@ public final class CatalogRewriter {
             } else if (first.is("operator") && peek(1).is("(") && peek(2).is("pg_catalog") && peek(5).is(")")) {
                 String symbol = peek(4).value();
                 next += 6;
-                parts.add(" " + operator(symbol));
-            } else if (first.kind() == Lexeme.Kind.SYMBOL && REGEX_OPERATORS.contains(first.value())) {
-                next++;
-                parts.add(gap + operator(first.value()));
+                parts.add(" " + symbol);
             } else if (first.is("(") || first.is("[")) {
                 parts.add(gap + group());
             } else if (first.isName()) {
@@ -250,16 +246,6 @@ public final class CatalogRewriter {
             String opening = source(next++);
             String inside = sequence(false);
             return opening + inside + (next < lexemes.size() ? source(next++) : "");
-        }
-
-        /** PostgreSQL's patterns match anywhere in the text, and DuckDB's only all of it. */
-        private String operator(String symbol) {
-            if (!namesRelation || !REGEX_OPERATORS.contains(symbol) || peek(0).kind() != Lexeme.Kind.STRING) {
-                return symbol;
-            }
-            String flags = symbol.endsWith("*") ? "(?is)" : "(?s)";
-            return symbol.replace("*", "") + " "
-                    + Lexer.quote(flags + ".*(?:" + lexemes.get(next++).value() + ").*");
         }
 
         private String cast(String operand) {

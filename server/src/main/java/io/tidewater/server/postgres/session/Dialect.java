@@ -6,6 +6,7 @@ import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.sql.tree.SqlDialect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,16 +19,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
+/**
+ * Hands a statement to the SQL service with its dialect, its parameters' types, and the constants whose text only this port can read.
+ * The service gives its expressions their meanings.
+ */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE = Pattern.compile(
-            "(?i)::|\\$|\\\\|float|numeric|decimal|\\[]|'\\{" + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]");
+    private static final Pattern MAY_CHANGE =
+            Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{" + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
+    private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|view");
     private static final int MAX_PRECISION = 38;
-    /** Copies of copies would grow without bound. */
-    private static final int MAX_COPIED_CHARS = 4_000;
-    /** Deeper than SQL may be nested. It bounds the search for a parenthesis. */
-    private static final int MAX_DEPTH = 200;
 
     private final Session session;
     private final Cluster cluster;
@@ -43,7 +44,7 @@ final class Dialect implements CatalogRewriter.Context {
         String sql = statement.sql();
         consulted = false;
         String respelled = mayChange(sql) ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
-        return CatalogRewriter.rewrite(respelled, this);
+        return session.variables().dialect().mark(CatalogRewriter.rewrite(respelled, this));
     }
 
     private static boolean mayChange(String sql) {
@@ -58,11 +59,13 @@ final class Dialect implements CatalogRewriter.Context {
     /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
     String change(Unrolled statement) {
         String sql = statement.sql();
-        if (!mayChange(sql)) {
-            return sql;
+        if (mayChange(sql)) {
+            List<Lexeme> lexemes = Lexer.all(sql);
+            sql = respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
         }
-        List<Lexeme> lexemes = Lexer.all(sql);
-        return respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
+        return HAS_EXPRESSIONS.matcher(sql).find()
+                ? session.variables().dialect().mark(sql)
+                : sql;
     }
 
     @Override
@@ -118,22 +121,10 @@ final class Dialect implements CatalogRewriter.Context {
         StringBuilder result = new StringBuilder();
         BitSet united = UnitedParameters.placesIn(lexemes);
         int copied = 0;
-        // Where each lexeme ends in the result, if it is copied as it is.
-        int[] ends = new int[lexemes.size()];
+        boolean isPostgres = session.variables().dialect() == SqlDialect.POSTGRES;
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
-            ends[index] = result.length() + lexeme.end() - copied;
-            Casts.Rounded rounded = lexeme.kind() == Lexeme.Kind.WORD ? Casts.rounded(lexemes, index) : null;
-            if (rounded != null && copied <= lexemes.get(rounded.end()).start()) {
-                result.append(sql, copied, lexemes.get(rounded.end()).start());
-                copied = lexemes.get(rounded.end()).start();
-                String operand = result.substring(ends[rounded.operand() - 1]);
-                if (operand.length() <= MAX_COPIED_CHARS) {
-                    result.setLength(ends[rounded.first() - 1]);
-                    result.append(Casts.asNumeric(operand));
-                    index = rounded.last();
-                    copied = lexemes.get(index).end();
-                }
+            if (!isPostgres && lexeme.kind() != Lexeme.Kind.PARAMETER) {
                 continue;
             }
             Casts.Cast cast = Casts.of(lexemes, index);
@@ -156,13 +147,16 @@ final class Dialect implements CatalogRewriter.Context {
             Optional<String> replacement = switch (lexeme.kind()) {
                 case PARAMETER ->
                     typed(lexeme, uncast.get(index) ? List.of() : statement.declaredOids())
+                            .or(() -> isPostgres && !uncast.get(at)
+                                    ? asDeclaredNumeric(lexeme, statement.declaredOids())
+                                    : Optional.empty())
                             .or(() -> united.get(at)
                                     ? asDeclaredText(lexeme, statement.declaredOids())
                                     : Optional.empty());
                 case STRING ->
                     Casts.typedTime(lexemes, index)
                             .or(() -> Casts.withCodePoints(sql.substring(lexeme.start(), lexeme.end())));
-                default -> isFloat(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
+                default -> isFloatColumn(lexemes, index) ? Optional.of("DOUBLE") : Optional.empty();
             };
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());
@@ -192,9 +186,8 @@ final class Dialect implements CatalogRewriter.Context {
         int scale = index < statement.values().size() && statement.values().get(index) instanceof String text
                 ? Casts.scaleOf(text)
                 : 0;
-        return scale <= Casts.BARE_SCALE || scale > MAX_PRECISION
-                ? Optional.empty()
-                : Optional.of("CAST(%s AS DECIMAL(%d,%d))".formatted(operand.value(), MAX_PRECISION, scale));
+        return Optional.of("CAST(%s AS DECIMAL(%d,%d))"
+                .formatted(operand.value(), MAX_PRECISION, Math.clamp(scale, 0, MAX_PRECISION)));
     }
 
     /** A parameter that is always cast to a bare {@code numeric} is one, unless the client has given it a type. */
@@ -226,31 +219,29 @@ final class Dialect implements CatalogRewriter.Context {
         return cast != null && lexemes.get(at).parameterNumber() > 0 && cast.isToNumeric() && !cast.isArray();
     }
 
-    /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. It is a type in a cast, and after a new column's name. */
-    private static boolean isFloat(List<Lexeme> lexemes, int at) {
-        if (!is(lexemes, at, "float") || is(lexemes, at + 1, "(")) {
+    /** A bare {@code float} has 64 bits in PostgreSQL, and 32 in DuckDB. This is the type of a new column, which is in no expression. */
+    private static boolean isFloatColumn(List<Lexeme> lexemes, int at) {
+        if (!is(lexemes, at, "float")
+                || is(lexemes, at + 1, "(")
+                || !is(lexemes, 0, "create", "alter")
+                || !is(lexemes, 1, "table")) {
             return false;
         }
-        if (is(lexemes, 0, "create", "alter") && is(lexemes, 1, "table")) {
-            boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
-            boolean isAdded = is(lexemes, at - 2, "add") && !is(lexemes, at - 1, "column");
-            return lexemes.get(at - 1).isName() && (followsName || isAdded) && !is(lexemes, at - 1, "to");
-        }
-        return is(lexemes, at - 1, "::")
-                || (is(lexemes, at - 1, "as") && is(lexemes, at + 1, ")", "[") && isInCast(lexemes, at));
-    }
-
-    private static boolean isInCast(List<Lexeme> lexemes, int at) {
-        int open = at;
-        for (int depth = 1; depth > 0 && depth < MAX_DEPTH && open > 0; ) {
-            open--;
-            depth += is(lexemes, open, ")") ? 1 : is(lexemes, open, "(") ? -1 : 0;
-        }
-        return is(lexemes, open - 1, "cast", "try_cast");
+        boolean followsName = is(lexemes, at - 2, "(", ",", "column", "exists") || is(lexemes, at - 1, "type");
+        boolean isAdded = is(lexemes, at - 2, "add") && !is(lexemes, at - 1, "column");
+        return lexemes.get(at - 1).isName() && (followsName || isAdded) && !is(lexemes, at - 1, "to");
     }
 
     private static boolean is(List<Lexeme> lexemes, int index, String... texts) {
         return index >= 0 && index < lexemes.size() && Stream.of(texts).anyMatch(lexemes.get(index)::is);
+    }
+
+    /** The cast changes no value. It tells that {@code 7 / $1} has a fraction, even if the value is whole. */
+    private static Optional<String> asDeclaredNumeric(Lexeme parameter, List<Integer> declaredOids) {
+        int index = parameter.parameterNumber() - 1;
+        return index >= 0 && index < declaredOids.size() && declaredOids.get(index) == PostgresType.NUMERIC.oid()
+                ? Optional.of("CAST(%s AS numeric)".formatted(parameter.value()))
+                : Optional.empty();
     }
 
     /** Without the cast it would be described with the type of the other sides' column. */

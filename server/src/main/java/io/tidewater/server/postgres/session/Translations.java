@@ -35,10 +35,6 @@ final class Translations {
     private final Supplier<SqlDialect> dialect;
     private int chars;
 
-    Translations() {
-        this(() -> SqlDialect.DUCKDB);
-    }
-
     Translations(Supplier<SqlDialect> dialect) {
         this.dialect = dialect;
     }

@@ -15,6 +15,7 @@ import io.tidewater.spi.sql.MetType.How;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.sql.WordedText;
+import io.tidewater.sql.tree.SqlDialect;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,6 +73,7 @@ final class UntypedValues {
     private final List<Lexeme> lexemes;
     private final @Nullable Place[] places;
     private final @Nullable ValueRows rows;
+    private final boolean isPostgres;
     private final List<Use> uses = new ArrayList<>();
     /** By a parameter's index, how often the statement names it. */
     private final Map<Integer, Long> counts;
@@ -79,6 +81,7 @@ final class UntypedValues {
     /** @param given the values as the client sent them, before their arrays were unrolled. There are none if it is only described */
     UntypedValues(Unrolled statement, List<@Nullable Object> given, boolean isDescribed) {
         this.statement = statement;
+        isPostgres = SqlDialect.of(statement.sql()) == SqlDialect.POSTGRES;
         boolean mayHaveAny = statement.sql().contains("'")
                 || statement.sql().contains("$$")
                 || isDescribed
@@ -91,7 +94,7 @@ final class UntypedValues {
                 .collect(Collectors.groupingBy(lexeme -> lexeme.parameterNumber() - 1, Collectors.counting()));
         for (int at = 0; at < lexemes.size(); at++) {
             Lexeme lexeme = lexemes.get(at);
-            if (lexeme.kind() == Lexeme.Kind.STRING) {
+            if (lexeme.kind() == Lexeme.Kind.STRING && isPostgres) {
                 consider(new Use(at, -1, lexeme.value(), Spelling.of(lexeme.value()), false), false);
             } else if (lexeme.kind() == Lexeme.Kind.PARAMETER && lexeme.parameterNumber() > 0) {
                 int index = lexeme.parameterNumber() - 1;
@@ -173,7 +176,8 @@ final class UntypedValues {
         } else if (place == Place.CAST || columnOf(use.at()) >= 0) {
             needsType = !spelling.isCastRightly(text) || use.isZonedParameter();
         } else if (place == Place.COMPARED) {
-            needsType = !spelling.isPlain(text);
+            needsType = !spelling.isPlain(text)
+                    || (isPostgres && use.parameter() >= 0 && !use.isText() && spelling.hasTimeOfDay(text));
         } else {
             needsType = spelling != Spelling.OTHER || (place == Place.FIELD && !text.isBlank());
         }
@@ -284,11 +288,12 @@ final class UntypedValues {
         return types;
     }
 
-    /** On every interface, a parameter that is compared with a date keeps its time of day. */
-    private static String typeFor(Use use, String text, MetType met) {
+    /** In DuckDB's dialect, a parameter that is compared with a date keeps its time of day. So does one that was sent as text. */
+    private String typeFor(Use use, String text, MetType met) {
         String type = met.types().getFirst();
         boolean isCompared = met.how() == How.OPERAND || met.how() == How.ARGUMENT;
         return type.equals("DATE")
+                        && (!isPostgres || use.isText())
                         && isCompared
                         && use.parameter() >= 0
                         && use.spelling().hasTimeOfDay(text)

@@ -42,7 +42,6 @@ information_schema._pg_expandarray = {'x': $1[1], 'n': 1};
 pg_table_size = CAST(NULL AS BIGINT);
 pg_relation_size = CAST(NULL AS BIGINT);
 pg_total_relation_size = CAST(NULL AS BIGINT);
-pg_size_pretty = format_bytes($1);
 
 pg_setting_named = SELECT found_text FROM (SELECT name AS found_name, setting AS found_text FROM pg_settings)
   WHERE found_name = lower($1);

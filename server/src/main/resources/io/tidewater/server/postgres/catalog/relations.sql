@@ -1,7 +1,8 @@
 -- PostgreSQL's catalog as of version 14, each relation as "name = query;". Only the columns that tools ask for are here.
 
 -- Tables and views. An OID comes from the table's ID and the name, so it is the same on every node.
-pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) AS oid, name, kind, definition
+pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) AS oid, name, kind,
+    replace(definition, chr(10) || '/* dialect: postgres */', '') AS definition
   FROM system.tables WHERE kind <> 'index';
 
 pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable,

@@ -1,0 +1,105 @@
+-- Statements that PostgreSQL and the PostgreSQL port answer alike, with the same labels. {{a|b}} makes one statement for each choice.
+-- The port may refuse one that starts with REFUSED, and both refuse one that starts with FAILS.
+
+CREATE TABLE compared (id BIGINT NOT NULL, n INTEGER, big BIGINT, price NUMERIC(12,4), r REAL, f FLOAT, s TEXT, b BYTEA, day DATE, ts TIMESTAMP, tz TIMESTAMPTZ)
+INSERT INTO compared VALUES (1, 7, 7, 1.2345, 1.1, 2.675, 'tx_17', '\x0102', '2027-01-05', '2027-01-05 10:00:45.5', '2027-07-05 10:00:45.5+02')
+INSERT INTO compared VALUES (2, -7 / 2, 9 / 2, 7 / 2, 2.5, 7.0 / 2, 'c:\tmp', 'ab', '2024-02-29', '2027-03-28 02:30', '2027-10-31 00:30+00'), (3, 2, 2, -0.5, 0.1, 0.1, 'Txa17', NULL, '2000-12-31', '2027-10-31 02:30', '1999-12-31 23:59:59.999999+00')
+INSERT INTO compared (id) VALUES (4)
+INSERT INTO compared (id, n, price, s) SELECT id + 4, n / 2, f::numeric, f::text FROM compared WHERE id = 2
+SELECT * FROM compared ORDER BY id
+
+-- Division
+SELECT {{n|big|price|r|f|7|7.0|1e1|length(s)|extract(year FROM day)|date_part('year', day)|(day - date '2020-01-01')|n::numeric|round(n)|floor(price)|sign(n)|abs(n)|coalesce(n, 1)|CASE WHEN id = 1 THEN n ELSE 1.0 END|(SELECT max(n) FROM compared)}} / {{2|n|2.0|'2'::int}} FROM compared ORDER BY id
+SELECT {{sum(n)|sum(big)|sum(price)|sum(n + 1)|sum(n::bigint)|sum(length(s))|count(*)|avg(n)|max(n)|sum(n) FILTER (WHERE id < 3)|sum(DISTINCT n)|sum(CASE WHEN n > 0 THEN 1 ELSE 0 END)|sum(extract(day FROM day))}} / {{4|count(*)|sum(n)}} FROM compared
+SELECT {{sum(n)|sum(big)|row_number()|lag(n)|lag(price)|ntile(2)}} OVER (ORDER BY id) / 2 FROM compared ORDER BY id
+SELECT a / 4, b / 4, c / 4 FROM (SELECT sum(n) AS a, sum(big) AS b, count(*) FROM compared) q(a, b, c)
+WITH q AS (SELECT id, sum(n) AS a, sum(big) AS b FROM compared GROUP BY id) SELECT a / 2, q.b / 2 FROM q ORDER BY id
+WITH RECURSIVE q(k) AS (SELECT 100 UNION ALL SELECT k / 3 FROM q WHERE k > 0) SELECT k FROM q ORDER BY k
+SELECT k / 2 FROM (SELECT n AS k FROM compared UNION ALL SELECT {{1|1.5|sum(big) FROM compared|NULL}}) q ORDER BY k
+SELECT n / 2, count(*) FROM compared WHERE n / 2 <> 0 GROUP BY n / 2 HAVING sum(n) / 2 < 9 ORDER BY n / 2
+SELECT a.id / 2, (SELECT a.n / c.id FROM compared c WHERE c.id = 2), l.k FROM compared a JOIN compared z USING (id), LATERAL (SELECT z.n / 2 AS k) l ORDER BY id
+SELECT g, g / 2 FROM {{generate_series(1, 3)|unnest(ARRAY[1, 3])|unnest(ARRAY[1.0, 3])}} g
+SELECT column1 / 2, column2 / 2 FROM (VALUES (1, 1), (3, 3.0)) q
+SELECT count(*) FROM compared WHERE n - 2 <> 0 AND 10 / (n - 2) > 0
+SELECT interval '1 day' / n FROM compared ORDER BY id
+SELECT floor(4.35 / 0.01), trunc(0.3 / 0.1), 0.3 / 0.1 = 3, floor(price / 0.0001), floor(n / 0.07) FROM compared ORDER BY id
+FAILS SELECT {{n|price|f|r}} / 0 FROM compared
+
+-- Casts
+SELECT {{price|f|r|n|(f * 3)|(price / 2)|(r * 1.5)}}::{{numeric|numeric(10,2)|int|float|float(10)}} FROM compared ORDER BY id
+SELECT {{sum(r)|avg(n)|avg(price)|sum(f)|sum(big)}}::{{numeric(10,3)|int}} FROM compared
+SELECT sum(f::numeric) = 6.275, sum(r)::numeric, round(avg(n), 1), round(avg(f)::numeric, 2), round(5 / 2.0), round(2.5::float) FROM compared
+SELECT coalesce(price::numeric, 0.12345678), coalesce(f::numeric, 0.12345678), f::numeric * f::numeric * f::numeric * f::numeric FROM compared ORDER BY id
+SELECT coalesce(sum(price), 0.12345678), greatest(sum(price), 0.12345678) FROM compared WHERE id = 4
+SELECT sum(price) FROM compared UNION ALL SELECT 0.12345678 ORDER BY 1
+SELECT c.f::numeric, count(*) FROM compared c GROUP BY f::numeric ORDER BY f::numeric
+SELECT f::numeric, (SELECT max(f::numeric) FROM (SELECT price AS f FROM compared) q) FROM compared ORDER BY id
+SELECT x::{{time|timestamp|timestamptz|date}} FROM (VALUES ('2027-07-05 02:00:00 PM'), ('2027-07-05 23:00:00-05'), ('2027-07-05 12:00 CEST'), ('2027-07-05 12:00 EST'), ('2027-07-05 01:02:03')) q(x)
+SELECT x::bytea FROM (VALUES ('\x0105'), ('a\001\\'), ('ü')) q(x)
+SELECT x::numeric, x::float FROM (VALUES ('1.23456'), (' 1e-5'), ('-7')) q(x)
+SELECT x::boolean FROM (VALUES ('on'), ('no'), (' t')) q(x)
+SELECT x::interval FROM (VALUES ('1 day 02:00 ago'), ('1.5 hours'), ('2 mons')) q(x)
+SELECT s::varchar(2), 'abc'::varchar(2), 'abc'::char, 12345::varchar(3), f::numeric::text, b::text, concat(f, true, b), s || f FROM compared ORDER BY id
+REFUSED SELECT {{'a'::char(3)|ts::timestamp(1)|tz::timestamptz(0)|ARRAY[1]::text|(1, 2)::text|'1 day 2 hours'::interval day}} FROM compared ORDER BY id
+SELECT 1e3, 1e-3, 1e3::text, '0.00012'::numeric, 100000 * '100000'::numeric, r = 1.1, r > 1.1, r IN (1.1, 2.5) FROM compared ORDER BY id
+SELECT nullif(r, 1.1), r IN (SELECT 1.1), r = ANY(ARRAY[1.1]), r BETWEEN 0 AND 1.1 FROM compared ORDER BY id
+REFUSED SELECT {{date '01-02-03'|trim('01-02-03')::date|0x10|5::bit(4)}}
+
+-- Order and labels
+SELECT * FROM compared a {{JOIN|LEFT JOIN|FULL JOIN}} (SELECT 1 AS x, 7 AS n, 1 AS id) b USING (n, id) ORDER BY id
+SELECT *, 3 FROM (SELECT 1 AS x, 7 AS n) a NATURAL JOIN (SELECT 2 AS y, 7 AS n) b JOIN (SELECT 2 AS y) c USING (y)
+SELECT date(ts), n / 2 AS k FROM compared GROUP BY 1, k ORDER BY k DESC, 1
+SELECT id, n FROM compared ORDER BY {{n|2|n + 1|s|compared.ts}} {{DESC|ASC|DESC NULLS LAST|NULLS FIRST}}, id {{|LIMIT 2}}
+SELECT * FROM compared {{|WHERE id = 4|WHERE id IN (1, 4)|WHERE n > 0}} ORDER BY {{n|2|id}} DESC LIMIT 1
+SELECT a.id, z.id FROM compared a LEFT JOIN compared z ON z.id = a.id + 3 ORDER BY z.id DESC, a.id
+SELECT id, count(*) FROM compared GROUP BY ROLLUP (id) ORDER BY id DESC
+SELECT rank() OVER (ORDER BY n DESC), (SELECT string_agg(id::text, ',' ORDER BY n DESC) FROM compared) FROM compared ORDER BY id
+SELECT n FROM compared UNION SELECT 1 ORDER BY 1 DESC
+SELECT DISTINCT ON (id / 3) id / 3, n FROM compared ORDER BY id / 3, n DESC
+SELECT 1, 'a', true::text, n + 1, -n, n::text, 1::bigint, lower(s), trim(s), coalesce(n, 0), nullif(n, 0), CASE WHEN n > 0 THEN 1 END, CASE WHEN n > 0 THEN 1 ELSE n END, n IS NULL, s LIKE 'a', s ~ 'a', (SELECT max(id) FROM compared), EXISTS (SELECT 1), interval '1' day, date '2027-01-05', n AS Small, n AS "Big", ts AT TIME ZONE 'UTC', substring(s FROM 2), position('x' IN s) FROM compared ORDER BY id
+SELECT count, sum FROM (SELECT count(*), sum(n) FROM compared) q
+SELECT ts::date, count(*), count(n) FROM compared GROUP BY ts::date HAVING ts::date > '2027-02-01' ORDER BY {{ts::date|1|ts|count(*), 1}}
+SELECT n::text FROM compared WHERE n > -9 ORDER BY {{n|n + 0|compared.n}} DESC
+SELECT (SELECT count(*) FROM compared WHERE id < count) FROM (SELECT 3 AS count) q
+
+-- Rows and arrays
+SELECT (n, big) {{=|<>|<|<=|>|>=}} ({{2|7|NULL}}, {{2|NULL}}) FROM compared ORDER BY id
+SELECT (n, id) {{IN|NOT IN}} ((7, 1), (NULL, 4), (1, 4)), (n, big) IS NULL, (n, id) IS NOT NULL FROM compared ORDER BY id
+SELECT (ARRAY[1, 2, 3])[{{n|-1|2|n:3|-1:2|2:|:n}}] FROM compared ORDER BY id
+SELECT generate_series(1, 3)
+SELECT * FROM generate_series(date '2027-01-05', date '2027-01-06', interval '1 day')
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY {{n|price|r|f DESC}}), percentile_disc(0.5) WITHIN GROUP (ORDER BY {{n|n DESC}}) FROM compared
+REFUSED SELECT {{array_length(ARRAY[[1], [2]], 2)|cardinality(ARRAY[[1, 2]])|array_to_string(ARRAY[true], ',')|json_array(1, NULL)}}
+SELECT json_build_object('a', ts, 'b', f, 'c', tz, 'd', b) AS j, to_json(tz), row_to_json(q) FROM compared, (SELECT 1 AS x) q ORDER BY id
+REFUSED SELECT row_to_json(compared) FROM compared ORDER BY id
+
+-- Text
+SELECT upper('straße'), reverse(E'e\u0301x'), trim(E' a\u00a0')
+SELECT s {{LIKE|NOT LIKE|ILIKE|NOT ILIKE}} {{'%tx\_17%'|'C:\\%'|'c:\\%'|'tx_17'|'tx!_%' ESCAPE '!'|'c:\t%' ESCAPE ''}} FROM compared ORDER BY id
+SELECT s {{SIMILAR TO|NOT SIMILAR TO}} {{'tx%'|'tx\_17'|'tx.17'|'_x[_a]1+7'|'tx!_%' ESCAPE '!'|'%[[:digit:]]'}} FROM compared ORDER BY id
+SELECT s SIMILAR TO '(tx|c:)%', s ~ 'x|y', regexp_replace(s, '^t|7$', '', 'g'), 'a' || n || r FROM compared ORDER BY id
+SELECT s {{~|~*|!~|!~*}} {{'^tx'|'\d+$'|'\y17'|'\btx'|'[[:upper:]]'}} FROM compared ORDER BY id
+SELECT substring(s FROM {{'\d+'|'x(.)'|'z'|0|-1|2}}), substr(s, {{0|-1|2}}, 3), regexp_replace(s, '(\d)', '<\1\&>', {{'g'|'i'}}) FROM compared ORDER BY id
+REFUSED SELECT {{regexp_matches(s, 'x')|format('%L', s)|format('{}', s)|regexp_replace(s, 'x', 'y', 2)}} FROM compared ORDER BY id
+REFUSED SELECT regexp_replace('ab', 'a|ab', '')
+SELECT format('%s-%s 100%%', s, n), format('%2$s %1$s', f, true), encode(b, 'hex'), encode(repeat('x', 120)::bytea, 'base64'), decode('0102', 'hex'), decode('YWI=', 'base64') FROM compared ORDER BY id
+
+-- Times
+SELECT extract({{second|milliseconds|microseconds|epoch|minute|hour|day|dow|isodow|doy|week|month|quarter|year|isoyear|decade|century|millennium}} FROM {{ts|tz}}) FROM compared ORDER BY id
+SELECT date_part('{{second|milliseconds|epoch|julian|dow}}', {{ts|tz|day}}) FROM compared ORDER BY id
+SELECT extract({{second|milliseconds|microseconds|epoch|minute|hour|day|month|year|decade}} FROM x) FROM (VALUES (interval '14 months 3 days 28:05:06.5'), (interval '-90 minutes')) q(x)
+SELECT extract({{second|epoch|hour}} FROM ts::time), extract(epoch FROM day), floor(extract(epoch FROM ts) / 300) * 300, extract(epoch FROM tz) * 1000 FROM compared ORDER BY id
+SELECT date_trunc('{{second|milliseconds|hour|day|week|month|quarter|year|decade}}', {{ts|tz|day}}) FROM compared ORDER BY id
+REFUSED SELECT date_trunc('{{century|millennium}}', ts) FROM compared ORDER BY id
+REFUSED SELECT date_trunc('{{hour|day|month|year}}', interval '14 months 3 days 28:05:06.5')
+SELECT {{ts|tz|day}} AT TIME ZONE {{'UTC'|'Europe/Paris'|'america/new_york'|'CET'|'CEST'|'EST'|'PST'|'BST'|'IST'|'JST'|'UTC+2'|'GMT-5:30'|'+02'|'-03:30'|'Etc/GMT+2'|'EST5EDT'|interval '2 hours'}} FROM compared ORDER BY id
+SELECT date_trunc('day', tz, '{{Europe/Paris|EST|UTC+2}}') FROM compared ORDER BY id
+SELECT date_bin({{'15 minutes'|interval '7 days'|'1.5 seconds'}}, {{ts|tz|day}}, {{'2001-01-01'|timestamp '2030-01-01 00:02:30'}}) FROM compared ORDER BY id
+SELECT to_char({{ts|tz}}, {{'YYYY-MM-DD HH24:MI:SS.MS US TZ'|'FMDay, FMDDth FMMonth YY HH12:MI am'|'Day DY dy Month MON "Q"Q IYYY-IW-ID'|'DDD D WW W J CC SSSS FF2 OF TZH:TZM'|'yyyy-mm-dd"T"hh24:mi'|''}}) FROM compared ORDER BY id
+SELECT to_char(day, 'YYYY-MM'), to_char({{n|price|f|big * 1000|0}}, {{'99999'|'00000'|'99,999.99'|'FM99,990.00'|'FM99999.99'|'99990D9'}}) FROM compared ORDER BY id
+
+-- Views
+CREATE VIEW halves AS SELECT id, n / 2 AS half, s LIKE 'tx\_%' AS is_tx, f::numeric AS exact FROM compared
+CREATE MATERIALIZED VIEW totals AS SELECT id / 2 AS pair, sum(n) AS total, sum(n) / 2 AS half, avg(big), count(*) FROM compared GROUP BY id / 2
+SELECT *, half / 2 FROM halves ORDER BY id
+SELECT *, total / 4, round(avg) FROM totals ORDER BY pair

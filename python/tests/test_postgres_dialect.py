@@ -1,0 +1,321 @@
+"""The PostgreSQL port against a real PostgreSQL. Whatever that answers, the port answers alike or refuses."""
+
+import itertools
+import json
+import math
+import os
+import random
+import re
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import psycopg
+import pytest
+from conftest import ROOT, Cluster, free_ports
+
+RESOURCES = ROOT / "sql/src/main/resources/io/tidewater/sql"
+CASES = Path(__file__).with_name("postgres_dialect.sql")
+MAX_TUPLES = 120
+THREADS = 4
+
+VALUES = {
+    "bool": ["true", "false"],
+    "int2": ["0", "-3", "2", "32767"],
+    "int4": ["0", "1", "-1", "2", "3", "-7", "12", "40", "2027"],
+    "int8": ["0", "1", "-2", "7", "9007199254740993", "-9223372036854775807"],
+    "float4": ["0", "1.1", "-2.5", "0.5", "16777216", "NaN"],
+    "float8": ["0", "0.5", "-0.5", "1", "2.5", "-3.5", "2.675", "1e-7", "123456.789", "1e15", "NaN", "-Infinity"],
+    "numeric": ["0", "0.5", "-0.5", "2.5", "-3.5", "1", "3", "1.2345", "12345678.9"],
+    "text": ["", "a", "b", "abcabc", " Ab c ", "a%", "a\\_b", "a_b", "Zürich 🌊", "a,b,,c", ",", "a\nb", "12", "."],
+    "bytea": ["\\x", "\\x61", "\\x00ff5c", "\\x616263"],
+    "date": ["2027-01-05", "2024-02-29", "2027-01-31", "1969-12-31", "2000-01-01", "0001-01-01"],
+    "time": ["00:00:00", "10:00:45.5", "23:59:59.999999"],
+    "timestamp": ["2027-01-05 10:00:45.5", "2024-02-29 00:00:00", "2027-03-31 23:00:00", "1969-12-31 23:59:59.25"],
+    "timestamptz": ["2027-01-05 10:00:45.5+02", "2027-07-31 00:00:00+00", "1969-12-31 23:59:59.25+00"],
+    "interval": ["0 seconds", "1 day", "1 month", "-90 minutes", "14 months 3 days 04:05:06.5", "-1 day 2 hours"],
+    "uuid": ["00000000-0000-4000-8000-000000000001", "f1890a5d-ac96-774b-bcce-b302099a8057"],
+    "json": ['{"a":1,"b":null,"12":"x"}', '[1,"a",null,[2]]', '"a"', "null"],
+    "int4[]": ["{}", "{1}", "{3,1,2,1}", "{1,NULL}"],
+    "text[]": ["{}", "{a}", "{b,a,NULL}"],
+}
+ELEMENTS = {"anyelement", "anycompatible", "anynonarray", "any"}
+ARRAYS = {"anyarray", "anycompatiblearray"}
+
+# Their values come by chance or from the server. Any row may be the first, or the mode of a tie.
+UNCOMPARED = {"random", "gen_random_uuid", "uuidv4", "uuidv7", "version", "any_value", "mode"}
+
+
+class Result(NamedTuple):
+    names: list[str]
+    types: list[int]
+    rows: list[list[str | None]]
+
+
+class RefusedError(Exception):
+    def __init__(self, state: str, message: str) -> None:
+        super().__init__(message)
+        self.state = state
+
+
+def ask(connection: psycopg.Connection, sql: str) -> Result:
+    """The answer as it is spelled on the wire."""
+    found = connection.pgconn.exec_(sql.encode())
+    if found.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        state = found.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or b""
+        raise RefusedError(state.decode(), found.error_message.decode())
+    columns = range(found.nfields)
+    cells = [[found.get_value(row, column) for column in columns] for row in range(found.ntuples)]
+    return Result(
+        [(found.fname(column) or b"").decode() for column in columns],
+        [found.ftype(column) for column in columns],
+        [[None if cell is None else cell.decode() for cell in row] for row in cells],
+    )
+
+
+@pytest.fixture(scope="module")
+def real() -> Iterator[psycopg.Connection]:
+    """PostgreSQL refuses to run as root. Its text is sorted by code points, as Tidewater's is."""
+    programs = ROOT / ".tools/postgres/bin"
+    user = "nobody" if os.geteuid() == 0 else None
+    port = free_ports()
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        os.chmod(folder, 0o777)
+
+        def run(program: str, *arguments: str) -> None:
+            command = [programs / program, "-D", f"{folder}/data", *arguments]
+            subprocess.run(command, user=user, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+
+        locale = ["--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8", "--encoding=UTF8"]
+        run("initdb", "--username=tester", "--auth=trust", "--no-sync", *locale)
+        options = f"-p {port} -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c timezone=UTC"
+        run("pg_ctl", "start", "--log", f"{folder}/log", "-o", options)
+        try:
+            with psycopg.connect(f"postgresql://tester@127.0.0.1:{port}/postgres", autocommit=True) as connection:
+                yield connection
+        finally:
+            run("pg_ctl", "stop", "--mode=immediate")
+
+
+@pytest.fixture(scope="module")
+def port(cluster: Cluster) -> Iterator[psycopg.Connection]:
+    url = f"postgresql://tidewater@{cluster.record['nodes'][0]['postgres']}/tidewater"
+    with psycopg.connect(url, autocommit=True) as connection:
+        yield connection
+
+
+def quote(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def constant(value: str | None, type_name: str) -> str:
+    type_name = "numeric(12,4)" if type_name == "numeric" else type_name
+    return f"CAST({'NULL' if value is None else quote(value)} AS {type_name})"
+
+
+def is_close(want: Any, got: Any, digits: int = 12) -> bool:
+    if isinstance(want, list) and isinstance(got, list):
+        return len(want) == len(got) and all(map(is_close, want, got))
+    if isinstance(want, float) and isinstance(got, float | int):
+        return math.isclose(want, got, rel_tol=10**-digits, abs_tol=1e-15) or (math.isnan(want) and math.isnan(got))
+    return bool(want == got)
+
+
+def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | None, got_oid: int) -> bool:
+    """A quotient has a DOUBLE's digits, and an array arrives as JSON."""
+    if want is None or got is None or want == got:
+        return want == got
+    kind = psycopg.postgres.types[oid]
+    try:
+        if oid == kind.array_oid:
+            want = ask(real, f"SELECT to_json({quote(want)}::{kind.name}[])").rows[0][0] or ""
+            return is_close(json.loads(want), json.loads(got))
+        if kind.name == "json":
+            return is_close(json.loads(want), json.loads(got))
+        if kind.name == "interval":
+            close = (
+                f"SELECT abs(extract(epoch FROM {quote(got)}::interval - {quote(want)})) < 1e-5, {quote(got)}::interval"
+            )
+            is_near, spelled = ask(real, close).rows[0]
+            return is_near == "t" and (spelled or "").split(".")[0] == want.split(".")[0]
+        if kind.name in {"int2", "int4", "int8", "numeric", "float4", "float8"}:
+            is_exact = not kind.name.startswith("float") and got_oid != psycopg.postgres.types["float8"].oid
+            digits = 6 if kind.name == "float4" else 12
+            return Decimal(want) == Decimal(got) if is_exact else is_close(float(want), float(got), digits)
+    except (ValueError, ArithmeticError, RefusedError):
+        pass
+    return False
+
+
+def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str]:
+    if len(want.rows) != len(got.rows) or len(want.names) != len(got.names):
+        return [f"{want.rows} but {got.rows}"]
+    return [
+        f"{wanted} but {given}"
+        for wanted, given in zip(want.rows, got.rows, strict=True)
+        if not all(map(is_same, itertools.repeat(real), want.types, wanted, given, got.types))
+    ]
+
+
+def signatures(real: psycopg.Connection) -> Iterator[tuple[str, str, tuple[str, ...]]]:
+    """The name, the form and the arguments' types of each function and operator that both have."""
+    listed = (RESOURCES / "plan/functions.txt").read_text().splitlines()
+    ours = {name for line in listed if not line.startswith(("#", "[")) for name in line.split()}
+    rules = re.findall(r"^[^#\s(][^(\n]*", (RESOURCES / "postgres/overloads.txt").read_text(), re.MULTILINE)
+    ours |= {name for rule in rules for name in rule.split()} | {"<>", "~*", "!~", "!~*"}
+    theirs = real.execute("""
+        SELECT name, form, ARRAY(
+            SELECT regexp_replace(typname, '^_(.*)', '\\1[]')
+            FROM unnest(types) WITH ORDINALITY given(type, place) JOIN pg_type ON oid = type ORDER BY place)
+        FROM (SELECT proname::text, prokind::text, proargtypes::oid[] FROM pg_proc
+              UNION ALL SELECT oprname::text, 'o', ARRAY[oprleft, oprright] FROM pg_operator) every(name, form, types)
+        ORDER BY 1, 2, 3""")
+    for name, form, types in theirs.fetchall():
+        is_generic = any(each in ELEMENTS | ARRAYS for each in types)
+        for element in VALUES if is_generic else ["int4"]:
+            given = tuple(element if each in ELEMENTS else f"{element}[]" if each in ARRAYS else each for each in types)
+            if name in ours - UNCOMPARED and all(each in VALUES for each in given):
+                yield name, form, given
+
+
+def tuples_of(types: tuple[str, ...]) -> list[tuple[str, ...]]:
+    choices = [[constant(value, each) for value in [*VALUES[each], None]] for each in types]
+    if math.prod(map(len, choices)) <= MAX_TUPLES:
+        return list(itertools.product(*choices))
+    chance = random.Random(1)
+    return [tuple(map(chance.choice, choices)) for _ in range(MAX_TUPLES)]
+
+
+def over(items: str, rows: list[tuple[str, ...]], rest: str = "ORDER BY n") -> str:
+    """As columns, so that nothing is computed from a constant's text."""
+    values = ", ".join(f"({', '.join((str(number), *row))})" for number, row in enumerate(rows))
+    names = ", ".join(["n", *(f"a{index}" for index in range(len(rows[0])))])
+    return f"SELECT {items} FROM (VALUES {values}) given({names}) {rest}"
+
+
+def answers(connection: psycopg.Connection, sql: str) -> bool:
+    try:
+        ask(connection, sql)
+    except RefusedError:
+        return False
+    return True
+
+
+def compare(
+    real: psycopg.Connection, port: psycopg.Connection, call: str, rows: list[tuple[str, ...]]
+) -> tuple[int, list[str]]:
+    """How many rows were compared, and those that differ. One that is refused does not excuse the others."""
+    shown = ", ".join([*(f"a{index}" for index in range(len(rows[0]))), call])
+    try:
+        got = ask(port, over(shown, rows))
+    except RefusedError as refusal:
+        assert not refusal.state.startswith("XX"), f"{call}: {refusal}"
+        if len(rows) == 1 or refusal.state in {"0A000", "42883", "42000"}:
+            return 0, []
+        halves = [compare(real, port, call, half) for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :])]
+        return halves[0][0] + halves[1][0], halves[0][1] + halves[1][1]
+    return len(rows), differences(real, ask(real, over(shown, rows)), got)
+
+
+def compare_scalars(
+    real: psycopg.Connection, port: psycopg.Connection, calls: list[tuple[str, tuple[str, ...]]]
+) -> int:
+    """Returns how many of the calls the port answered."""
+
+    def share(first: int) -> list[tuple[int, str]]:
+        outcomes = []
+        with psycopg.connect(real.info.dsn) as theirs, psycopg.connect(port.info.dsn) as ours:
+            for call, types in calls[first::THREADS]:
+                rows = [row for row in tuples_of(types) if answers(theirs, over(call, [row]))]
+                count, found = compare(theirs, ours, call, rows) if rows else (0, [])
+                outcomes.append((count, f"{call} {types}: {'; '.join(found[:3])[:400]}" if found else ""))
+        return outcomes
+
+    with ThreadPoolExecutor(THREADS) as threads:
+        outcomes = list(itertools.chain.from_iterable(threads.map(share, range(THREADS))))
+    wrong = [found for _, found in outcomes if found]
+    assert not wrong, "\n".join(wrong)
+    return sum(count > 0 for count, _ in outcomes)
+
+
+def test_functions_and_operators(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    calls = []
+    for name, form, types in signatures(real):
+        columns = [f"a{index}" for index in range(len(types))]
+        if form == "o":
+            calls.append((f"{columns[0]} {name} {columns[1]}" if len(types) == 2 else f"{name} a0", types))
+        elif form == "f" and name != "generate_series" and not (name == "age" and len(types) == 1):
+            calls.append((f'"{name}"({", ".join(columns)})', types))
+    numbers = ["int4", "int8", "numeric", "float4", "float8"]
+    calls += [(f"a0 {name} a1", pair) for name in "+-*/%^=<" for pair in itertools.permutations(numbers, 2)]
+    calls += [
+        (f"{name}(a0, a1)", pair)
+        for name in ("coalesce", "greatest", "nullif")
+        for pair in itertools.product(numbers, repeat=2)
+    ]
+    calls += [
+        (f"{name}(a0)", (each,)) for name in ("round", "floor", "ceil", "trunc", "sign", "sqrt") for each in numbers
+    ]
+    assert compare_scalars(real, port, calls) > 700
+
+
+def test_casts(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    targets = [*VALUES, "numeric(10,2)", "varchar(2)", "float", "timestamp(0)", "timestamp(3)"]
+    calls = [(f"CAST(a0 AS {target})", (source,)) for source in VALUES for target in targets]
+    calls += [(f"CAST(CAST(a0 AS text) AS {each})", (each,)) for each in VALUES]
+    assert compare_scalars(real, port, calls) > 120
+
+
+def test_aggregates_and_windows(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    wrong = []
+    compared = 0
+    for name, form, types in signatures(real):
+        if form not in "aw":
+            continue
+        rows = tuples_of(types) if types else [()] * 3
+        finite = [row for row in rows if not re.search("NaN|Inf|1e15|90071|92233|16777", "".join(row))]
+        call = f"{name}({', '.join(f'a{index}' for index in range(len(types))) or ('*' if form == 'a' else '')})"
+        # An array arrives as JSON, in which its elements have other spellings.
+        shown = "({})[2]" if name == "array_agg" else "{}"
+        whole = [over(shown.format(call), part, "") for part in (rows, finite, rows[-1:])]
+        for sql in [*whole, over(shown.format(f"{call} OVER (ORDER BY n)"), finite[:20])]:
+            try:
+                found = differences(real, ask(real, sql), ask(port, sql))
+            except RefusedError:
+                continue
+            compared += 1
+            wrong += [f"{sql[:60]} {types}: {found[0][:200]}"] if found else []
+    assert not wrong, "\n".join(wrong)
+    assert compared > 400
+
+
+def statements() -> Iterator[str]:
+    """Each line of the file, with one statement for each choice among {{a|b}}."""
+    for line in CASES.read_text().splitlines():
+        if line and not line.startswith("--"):
+            parts = [
+                part.split("|") if index % 2 else [part] for index, part in enumerate(re.split(r"\{\{(.*?)}}", line))
+            ]
+            yield from map("".join, itertools.product(*parts))
+
+
+def test_statements(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    wrong = []
+    for line in statements():
+        sql = line.removeprefix("REFUSED ").removeprefix("FAILS ")
+        if line.startswith("FAILS "):
+            wrong += [f"{sql}: no error"] if answers(real, sql) or answers(port, sql) else []
+            continue
+        want = ask(real, sql)
+        try:
+            got = ask(port, sql)
+        except RefusedError as refusal:
+            wrong += [f"{sql}: {refusal}"] if sql == line or refusal.state.startswith("XX") else []
+            continue
+        found = differences(real, want, got) + ([f"{want.names} but {got.names}"] if want.names != got.names else [])
+        wrong += [f"{sql}: {found[0]}"] if found else []
+    assert not wrong, "\n".join(wrong)

@@ -1,0 +1,137 @@
+package io.tidewater.server.postgres.functions;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's patterns in the syntax of RE2, which DuckDB runs. What RE2 lacks, such as a look-ahead, it refuses itself. */
+final class Patterns {
+    /** An escape, a bracket expression, or any other character. */
+    private static final Pattern PART = Pattern.compile("(?s)\\\\.|\\[\\^?+]?+(?:\\[:[a-z]++:]|\\\\.|[^]])*+]|.");
+
+    private static final Pattern CLASS = Pattern.compile("(?s)\\[:([a-z]++):]|\\\\.");
+    private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.?)");
+
+    private Patterns() {}
+
+    /** @param needsLongest whether it matters how much a match takes, and not only that there is one */
+    static String regexp(String pattern, boolean needsLongest) {
+        if (pattern.matches("(?s)(\\*\\*\\*|\\(\\?(?!i\\))[a-z]+\\)).*")) {
+            throw new IllegalArgumentException("a pattern's options are not supported, but for (?i)");
+        }
+        List<String> parts =
+                PART.matcher(pattern).results().map(part -> part.group()).toList();
+        if (needsLongest) {
+            requireOneReading(parts);
+        }
+        // There a point also matches the end of a line.
+        StringBuilder result = new StringBuilder("(?s)");
+        for (String part : parts) {
+            result.append(
+                    switch (part) {
+                        case "\\y" -> "\\b";
+                        case "\\Y" -> "\\B";
+                        case "\\Z" -> "\\z";
+                        case "\\w" -> "[\\pL\\d_]";
+                        case "\\W" -> "[^\\pL\\d_]";
+                        default -> withClasses(part);
+                    });
+        }
+        return result.toString();
+    }
+
+    /** RE2's letters are those of ASCII. */
+    private static String withClasses(String part) {
+        return CLASS.matcher(part)
+                .replaceAll(found -> Matcher.quoteReplacement(
+                        switch (found.group()) {
+                            case "\\b" -> "\\x08";
+                            case "\\B" -> "\\\\";
+                            case "\\w", "[:word:]" -> "\\pL\\d_";
+                            case "[:alpha:]" -> "\\pL";
+                            case "[:alnum:]" -> "\\pL\\d";
+                            case "[:upper:]" -> "\\p{Lu}";
+                            case "[:lower:]" -> "\\p{Ll}";
+                            default -> found.group();
+                        }));
+    }
+
+    /** Of several alternatives that match, PostgreSQL takes the longest and RE2 the first. They agree unless a later one goes on. */
+    private static void requireOneReading(List<String> parts) {
+        Deque<List<StringBuilder>> groups = new ArrayDeque<>();
+        groups.push(new ArrayList<>(List.of(new StringBuilder())));
+        for (String part : parts) {
+            if (part.equals(")") && groups.size() > 1) {
+                requireNoPrefix(groups.pop());
+            }
+            if (part.equals("|")) {
+                groups.getFirst().add(new StringBuilder());
+            } else {
+                groups.getFirst().getLast().append(part);
+            }
+            if (part.equals("(")) {
+                groups.push(new ArrayList<>(List.of(new StringBuilder())));
+            }
+        }
+        requireNoPrefix(groups.getFirst());
+    }
+
+    private static void requireNoPrefix(List<StringBuilder> alternatives) {
+        List<String> texts = alternatives.stream()
+                .map(text -> text.toString().replaceFirst("^\\?:", ""))
+                .toList();
+        for (int later = 1; later < texts.size(); later++) {
+            if (texts.subList(0, later).stream().anyMatch(texts.get(later)::startsWith)) {
+                throw new IllegalArgumentException(
+                        "an alternative that begins a later one is not supported; put the longer first");
+            }
+        }
+    }
+
+    /** With a first group for what {@code substring} gives, which is the whole match if the pattern has none. */
+    static String withGroup(String pattern) {
+        boolean hasGroup = PART.matcher(pattern)
+                .results()
+                .anyMatch(part -> part.group().equals("(") && !pattern.startsWith("?", part.end()));
+        return hasGroup ? regexp(pattern, true) : "(" + regexp(pattern, true) + ")";
+    }
+
+    static String replacement(String text) {
+        return ESCAPE.matcher(text)
+                .replaceAll(escape -> Matcher.quoteReplacement(
+                        escape.group(1).equals("&")
+                                ? "\\0"
+                                : escape.group(1).matches("[1-9\\\\]") ? escape.group() : "\\" + escape.group()));
+    }
+
+    /** A pattern of SIMILAR TO. */
+    static String similar(String pattern, String escape) {
+        StringBuilder result = new StringBuilder();
+        boolean inBrackets = false;
+        for (int at = 0; at < pattern.length(); at++) {
+            char next = pattern.charAt(at);
+            if (escape.length() == 1 && next == escape.charAt(0) && at + 1 < pattern.length()) {
+                result.append('\\').append(pattern.charAt(++at));
+            } else if (inBrackets && pattern.startsWith("[:", at) && pattern.indexOf(":]", at) > 0) {
+                int end = pattern.indexOf(":]", at) + 1;
+                result.append(pattern, at, end + 1);
+                at = end;
+            } else if (inBrackets || next == '[') {
+                result.append(next == '\\' ? "\\\\" : next);
+                inBrackets = next != ']' || pattern.startsWith("[", at - 1) || pattern.startsWith("[^", at - 2);
+            } else {
+                result.append(
+                        switch (next) {
+                            case '%' -> ".*";
+                            case '_' -> ".";
+                            case '.', '^', '$', '\\' -> "\\" + next;
+                            default -> String.valueOf(next);
+                        });
+            }
+        }
+        return regexp(result.toString(), false);
+    }
+}

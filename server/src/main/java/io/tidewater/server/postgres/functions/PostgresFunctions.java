@@ -1,0 +1,163 @@
+package io.tidewater.server.postgres.functions;
+
+import static io.tidewater.core.schema.ColumnType.BIGINT;
+import static io.tidewater.core.schema.ColumnType.BLOB;
+import static io.tidewater.core.schema.ColumnType.DOUBLE;
+import static io.tidewater.core.schema.ColumnType.REAL;
+import static io.tidewater.core.schema.ColumnType.TEXT;
+import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.ScalarFunction;
+import io.tidewater.server.format.TimeWords;
+import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.Spelling;
+import io.tidewater.server.postgres.types.TextFormat;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that {@code io.tidewater.sql.postgres} translates into. Each gives NULL if an argument is NULL. */
+public final class PostgresFunctions implements ScalarFunction.Library {
+    private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]++)?");
+    private static final Pattern SHORT_YEAR = Pattern.compile("\\s*+\\d\\d?[-/]");
+    private static final Pattern POSIX_ZONE = Pattern.compile("(?:[A-Z]{3,6})?([-+]?)(\\d\\d?)(?::(\\d\\d))?");
+    private static final Pattern AFTER_NEGATIVE = Pattern.compile("(-\\d+ [a-z]+ )(\\d)");
+    private static final Set<String> ZONES = ZoneId.getAvailableZoneIds().stream()
+            .map(zone -> zone.toUpperCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+
+    private interface Row {
+        @Nullable
+        Object apply(ColumnBatch arguments, int row);
+    }
+
+    @Override
+    public List<ScalarFunction> functions() {
+        return List.of(
+                // As bytes, so that the planner does not take the result for a parameter's own text.
+                function(
+                        "pg_input",
+                        List.of(TEXT, TEXT),
+                        BLOB,
+                        (all, row) ->
+                                input(text(all, 0, row), text(all, 1, row)).getBytes(UTF_8)),
+                function("pg_bytea", List.of(TEXT), BLOB, (all, row) -> TextFormat.parseBytes(text(all, 0, row))),
+                function("pg_text", List.of(REAL), TEXT, (all, row) -> output(PostgresType.FLOAT4, all, row)),
+                function("pg_text", List.of(DOUBLE), TEXT, (all, row) -> output(PostgresType.FLOAT8, all, row)),
+                ofText(
+                        "pg_interval_text",
+                        text -> AFTER_NEGATIVE
+                                .matcher(text.replace(" month", " mon"))
+                                .replaceAll("$1+$2")
+                                .replaceAll("(-1 (year|mon|day))\\b", "$1s")),
+                ofText("pg_regexp", pattern -> Patterns.regexp(pattern, false)),
+                ofText("pg_regexp_longest", pattern -> Patterns.regexp(pattern, true)),
+                ofText("pg_regexp_group", Patterns::withGroup),
+                ofText("pg_replacement", Patterns::replacement),
+                function(
+                        "pg_similar",
+                        List.of(TEXT, TEXT),
+                        TEXT,
+                        (all, row) -> Patterns.similar(text(all, 0, row), text(all, 1, row))),
+                ofText("pg_zone", zone -> secondsEast(zone) == null ? zone : "UTC"),
+                function(
+                        "pg_zone_shift",
+                        List.of(TEXT),
+                        BIGINT,
+                        (all, row) -> Objects.requireNonNullElse(secondsEast(text(all, 0, row)), 0)),
+                function(
+                        "pg_to_char",
+                        List.of(TIMESTAMP, TEXT, TEXT),
+                        TEXT,
+                        (all, row) -> Math.abs(all.column(0).longAt(row)) == Long.MAX_VALUE
+                                ? null
+                                : ToChar.time(
+                                        (LocalDateTime) Objects.requireNonNull(
+                                                all.column(0).valueAt(row)),
+                                        text(all, 1, row),
+                                        text(all, 2, row))),
+                function(
+                        "pg_to_char",
+                        List.of(TEXT, TEXT),
+                        TEXT,
+                        (all, row) -> ToChar.number(new BigDecimal(text(all, 0, row)), text(all, 1, row))));
+    }
+
+    /** The text that DuckDB casts to the value that PostgreSQL reads. */
+    private static String input(String text, String type) {
+        if (!type.equals("INTERVAL") && SHORT_YEAR.matcher(text).lookingAt()) {
+            throw new IllegalArgumentException(
+                    "a date that does not start with its year is not supported; use strptime");
+        }
+        return ISO_TIME.matcher(text).matches()
+                ? text
+                : Spelling.of(text).valueAs(type, text).orElse(text).toString();
+    }
+
+    private static String output(PostgresType type, ColumnBatch arguments, int row) {
+        ByteBuf text = Unpooled.buffer(32);
+        TextFormat.write(type, arguments.column(0), row, text);
+        return text.toString(US_ASCII);
+    }
+
+    /** Null for the name of a place. An abbreviation has one offset all year, and a number counts westward, as in POSIX. */
+    private static @Nullable Integer secondsEast(String zone) {
+        String name = zone.toUpperCase(Locale.ROOT);
+        String known = TimeWords.offsetOfAny(name);
+        if (known == null && (name.contains("/") || ZONES.contains(name)) && !name.equals("GMT0")) {
+            return null;
+        }
+        Matcher parts = POSIX_ZONE.matcher(known == null ? name : known);
+        if (name.equals("Z")) {
+            return 0;
+        }
+        if (!parts.matches()) {
+            throw new IllegalArgumentException(
+                    "the time zone %s is not supported; name a place, such as Europe/Paris".formatted(zone));
+        }
+        int seconds =
+                Integer.parseInt(parts.group(2)) * 3_600 + Integer.parseInt(Objects.toString(parts.group(3), "0")) * 60;
+        return parts.group(1).equals("-") == (known == null) ? seconds : -seconds;
+    }
+
+    private static String text(ColumnBatch arguments, int column, int row) {
+        return arguments.column(column).textAt(row);
+    }
+
+    private static ScalarFunction ofText(String name, UnaryOperator<String> body) {
+        return function(name, List.of(TEXT), TEXT, (all, row) -> body.apply(text(all, 0, row)));
+    }
+
+    private static ScalarFunction function(String name, List<ColumnType> takes, ColumnType gives, Row body) {
+        return new ScalarFunction(name, takes, gives, (arguments, results) -> {
+            for (int row = 0; row < arguments.rowCount(); row++) {
+                boolean hasNull = false;
+                for (int column = 0; column < takes.size(); column++) {
+                    hasNull |= arguments.column(column).isNull(row);
+                }
+                try {
+                    results.add(hasNull ? null : body.apply(arguments, row));
+                } catch (IllegalArgumentException e) {
+                    throw new TidewaterException(ErrorCode.INVALID_SQL, "Invalid Input Error: " + e.getMessage(), e);
+                }
+            }
+        });
+    }
+}

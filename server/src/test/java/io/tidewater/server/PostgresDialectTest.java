@@ -1,0 +1,164 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** Where PostgreSQL's meanings hold. {@code test_postgres_dialect.py} compares the meanings themselves with PostgreSQL. */
+class PostgresDialectTest extends PostgresFixture {
+    @BeforeEach
+    void createReadings() throws SQLException {
+        if (!run("SHOW TABLES").contains("readings|table")) {
+            run(
+                    "CREATE TABLE readings (id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, wh INTEGER, site TEXT) WITH (key = 'id', time = 'ts')");
+            run(
+                    "INSERT INTO readings VALUES (1, '2027-01-05', 7, 'tx_1'), (1, '2027-01-06', NULL, 'txa1'), (2, '2027-01-05', 2, NULL)");
+        }
+    }
+
+    @Test
+    void aRepeatedStatementFollowsTheSetting() throws SQLException {
+        try (PreparedStatement select =
+                connection.prepareStatement("SELECT wh FROM readings WHERE id = ? ORDER BY wh DESC LIMIT 1")) {
+            select.setInt(1, 1);
+            for (int round = 0; round < 8; round++) {
+                run("SET tidewater.dialect = " + (round % 2 == 0 ? "duckdb" : "postgres"));
+                assertThat(rows(select.executeQuery())).containsExactly(round % 2 == 0 ? "7" : "null");
+                assertThat(run("SELECT 7 / 2")).containsExactly(round % 2 == 0 ? "3.5" : "3");
+                assertThat(cluster.sql(0, "SELECT 7 / 2").at("/rows/0/0").asText())
+                        .isEqualTo("3.5");
+            }
+        }
+        assertThat(stateOf(() -> run("SET tidewater.dialect = 'oracle'"))).isEqualTo("22023");
+    }
+
+    @Test
+    void aViewKeepsTheMeaningOfThePortThatMadeIt() throws SQLException {
+        String halves = "SELECT id, wh / 2 AS half FROM readings WHERE wh = 7";
+        String totals = "SELECT sum(wh) / 2 AS half FROM readings WHERE site LIKE 'tx\\_%' OR site IS NULL";
+        run("CREATE VIEW here AS " + halves + "; CREATE MATERIALIZED VIEW kept_here AS " + totals + " -- the end");
+        cluster.sql(0, "CREATE VIEW there AS " + halves);
+        cluster.sql(0, "CREATE MATERIALIZED VIEW kept_there AS " + totals.replace("sum(wh)", "(1 + sum(wh))"));
+        run("CREATE VIEW over_there AS SELECT half, id / 2 AS none FROM there");
+        String all =
+                "SELECT concat_ws(' ', a.half, b.half, c.half, d.half, e.half, e.none, (SELECT half FROM here), a.half / 2)"
+                        + " FROM here a, there b, kept_here c, kept_there d, over_there e";
+        assertThat(run(all)).containsExactly("3 3.5 4 1.5 3.5 0 3 1");
+        assertThat(cluster.sql(1, all).at("/rows/0/0").asText()).isEqualTo("3 3.5 4 1.5 3.5 0 3 1.5");
+    }
+
+    @Test
+    void insertsCopiesAndCursorsHaveIt() throws SQLException, IOException {
+        run("CREATE TABLE halves (x DOUBLE PRECISION)");
+        run("INSERT INTO halves VALUES (7 / 2); INSERT INTO halves SELECT wh / 4 FROM readings WHERE wh = 7");
+        StringWriter copied = new StringWriter();
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (SELECT x, 1 / 2 FROM halves ORDER BY x) TO STDOUT", copied);
+        assertThat(copied).hasToString("1\t0\n3\t0\n");
+        connection.setAutoCommit(false);
+        run("DECLARE halving CURSOR FOR SELECT wh / 2 FROM readings ORDER BY wh DESC");
+        assertThat(run("FETCH 2 FROM halving")).containsExactly("null", "3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"prepareThreshold=0", "prepareThreshold=-1"})
+    void aParametersTypeDecidesADivision(String options) throws SQLException {
+        try (Connection own = open(2, options);
+                PreparedStatement select = own.prepareStatement(
+                        "SELECT wh / ?, wh / ?, wh / ?, ? / wh, ? / 2 FROM readings WHERE wh / ? = 3.5")) {
+            select.setInt(1, 2);
+            select.setBigDecimal(2, BigDecimal.TWO);
+            select.setObject(3, "2", Types.OTHER);
+            select.setObject(4, "20", Types.OTHER);
+            select.setDouble(5, 1);
+            select.setBigDecimal(6, BigDecimal.TWO);
+            assertThat(rows(select.executeQuery())).containsExactly("3|3.5|3|2|0.5");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT wh / 2 FROM readings QUALIFY row_number() OVER (ORDER BY wh DESC NULLS LAST) = 1 | 3
+            SELECT wh AS w, w / 2 FROM readings WHERE wh = 7                                        | "7|3"
+            SELECT x / 2 FROM (SELECT * EXCLUDE (id) RENAME (wh AS x) FROM readings) WHERE x = 7    | 3
+            SELECT COLUMNS('wh') / 2 FROM readings WHERE wh = 7                                     | 3
+            SELECT a / 2 FROM (SELECT id, wh FROM readings) PIVOT (max(wh) FOR id IN (1 AS a, 2))   | 3
+            SELECT s.a / 2, list_transform([7], lambda x: x + 0)[1] / 2 FROM (SELECT {'a': 7} AS s) | "3|3"
+            SELECT arg_max(wh, ts) / 2, min(_position) / (2 * min(_position)) FROM readings WHERE wh = 7               | "3|0"
+            SELECT len(generate_series(1, 3)), round(2.675::float, 1), 7 // 2                       | "3|2.7|3"
+            """)
+    void whatPostgresLacksStays(String sql, String row) throws SQLException {
+        assertThat(run(sql)).containsExactly(row);
+    }
+
+    @Test
+    void aParameterThatMeetsNoTypeIsText() throws SQLException {
+        try (Connection described = open(2, "prepareThreshold=-1");
+                PreparedStatement select = described.prepareStatement("SELECT ?")) {
+            select.setObject(1, "x", Types.OTHER);
+            assertThat(select.getMetaData().getColumnTypeName(1)).isEqualTo("text");
+            assertThat(rows(select.executeQuery())).containsExactly("x");
+        }
+    }
+
+    @Test
+    void anInvalidStatementHasItsOwnErrorAndARefusalSaysWhatToDo() {
+        assertThat(stateOf(() -> run("SELECT missing / 2 FROM readings"))).isEqualTo("42703");
+        assertThat(stateOf(() -> run("SELECT to_char(true, 'x')"))).isEqualTo("42883");
+        assertThat(stateOf(() -> run("SELECT site::char(3) FROM readings"))).isEqualTo("0A000");
+        assertThat(failure(() -> run("SELECT format('{}', 1)")).getMessage()).contains("tidewater.dialect");
+        assertThat(failure(() -> run(
+                                "SELECT " + "substr(".repeat(40) + "site" + ", wh, wh)".repeat(40) + " FROM readings"))
+                        .getMessage())
+                .contains("nested too deeply");
+    }
+
+    @Test
+    void workIsStillPushedDown() throws SQLException {
+        for (String select : List.of(
+                "SELECT * FROM readings WHERE id = 1 ORDER BY ts DESC LIMIT 1",
+                "SELECT site, sum(wh) FROM readings WHERE ts > now() - interval '1 hour' GROUP BY site")) {
+            assertThat(run("EXPLAIN " + select).getFirst())
+                    .isEqualTo(
+                            cluster.sql(0, "EXPLAIN " + select).at("/rows/0/0").asText());
+        }
+        assertThat(
+                        String.join(
+                                "\n",
+                                run(
+                                        "EXPLAIN SELECT ts::date, sum(wh) / count(*) FROM readings GROUP BY ts::date ORDER BY ts::date DESC")))
+                .containsIgnoringCase("partial");
+    }
+
+    @Test
+    void repeatedLookupsAreShortReads() {
+        long before = shortReads();
+        int[] id = {0};
+        InProcessCluster.eventually(() -> {
+            try {
+                run("SELECT ts, wh FROM readings WHERE id = %d ORDER BY ts DESC LIMIT 1".formatted(id[0]++ % 5));
+            } catch (SQLException e) {
+                throw new AssertionError(e);
+            }
+            return shortReads() >= before + 5;
+        });
+    }
+
+    private static long shortReads() {
+        return cluster.metric(0, "short_reads_total") + cluster.metric(0, "trip_reads_total");
+    }
+}
