@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryQuota;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,11 @@ final class Meanings {
         @Override
         public void requireValid() {
             access.requireValid();
+        }
+
+        @Override
+        public QueryQuota quota() {
+            return access.quota();
         }
 
         @Override
