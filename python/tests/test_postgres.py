@@ -280,7 +280,8 @@ def test_asyncpg_repeats_a_batch_whose_table_was_altered_and_doubles_nothing(clu
 
 def test_every_type_survives_a_binary_copy(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table} ({', '.join(f'c{n} {kind}' for n, kind in enumerate(VALUES))})")
-    rows = [tuple(VALUES.values()), (None,) * len(VALUES)]
+    # asyncpg sends the first day of all as -infinity, which no table holds.
+    rows = [tuple({**VALUES, "DATE": dt.date(1, 1, 2)}.values()), (None,) * len(VALUES)]
     types = [column.type_code for column in connection.execute(f"FROM {table}").description]
 
     def copied_out():
