@@ -223,6 +223,18 @@ def test_sqlalchemy_reflects_a_table_and_pandas_reads_it(cluster, connection, ta
     assert pandas.read_sql_table(table, engine).values.tolist() == [[1, 2.5, dt.datetime(2027, 1, 5)]]
 
 
+def test_the_catalog_has_what_adbc_metabase_and_dbeaver_ask_for(connection, table):
+    connection.execute(f"CREATE TABLE {table} (id BIGINT)")
+
+    assert connection.execute(
+        f"""SELECT y.typreceive, y.typcategory, c.is_identity, s.n_live_tup, pg_catalog.pg_get_partkeydef(s.relid),
+              has_any_column_privilege(current_user, s.relname, 'select'), has_table_privilege('absent', 'select')
+            FROM pg_stat_user_tables s JOIN information_schema.columns c ON c.table_name = s.relname
+              JOIN pg_catalog.pg_type y ON y.typname = c.udt_name
+            WHERE s.relname = '{table}' AND (y.typreceive != 0 OR y.typsend != 0)"""
+    ).fetchall() == [("int8recv", "N", "NO", None, None, True, False)]
+
+
 def test_pandas_creates_fills_and_replaces_a_table(cluster, connection, table):
     engine = sqlalchemy.create_engine(url_of(cluster).replace(":", "+psycopg:", 1), poolclass=sqlalchemy.NullPool)
     frame = pandas.DataFrame({"id": [1, 2], "kwh": [0.1, None], "ts": pandas.to_datetime(["2027-01-05"] * 2)})

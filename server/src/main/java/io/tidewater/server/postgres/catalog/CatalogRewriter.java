@@ -233,6 +233,9 @@ public final class CatalogRewriter {
                 String symbol = peek(4).value();
                 next += 6;
                 parts.add(" " + symbol);
+            } else if (namesRelation && isNoFunction()) {
+                next++;
+                parts.add(gap + "'-'");
             } else if (first.is("(") || first.is("[")) {
                 parts.add(gap + group());
             } else if (first.isName()) {
@@ -240,6 +243,15 @@ public final class CatalogRewriter {
             } else {
                 parts.add(gap + source(next++));
             }
+        }
+
+        /** A column that names a function is text here. In PostgreSQL it is also a number, whose 0 is shown as a hyphen. */
+        private boolean isNoFunction() {
+            return peek(0).kind() == Lexeme.Kind.NUMBER
+                    && peek(0).value().equals("0")
+                    && Stream.of("=", "!=", "<>").anyMatch(peek(-1)::is)
+                    && Stream.of("typinput", "typoutput", "typreceive", "typsend")
+                            .anyMatch(peek(-2)::is);
         }
 
         private String group() {

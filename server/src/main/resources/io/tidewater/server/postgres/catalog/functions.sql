@@ -22,6 +22,11 @@ pg_collation_is_visible = true;
 has_schema_privilege = true;
 pg_relation_is_publishable = false;
 
+-- Whether the caller may write is not known here.
+pg_may = CASE WHEN to_regclass($1) IS NULL OR lower($2) IN ('update', 'truncate') THEN false WHEN lower($2) = 'select' THEN true END;
+has_table_privilege = CASE WHEN $3 IS NULL THEN pg_may($1, $2) ELSE pg_may($2, $3) END;
+has_any_column_privilege = has_table_privilege($1, $2, $3);
+
 -- Nothing has a comment, a default, a constraint, a trigger or PostgreSQL's kind of index.
 obj_description = CAST(NULL AS TEXT);
 col_description = CAST(NULL AS TEXT);
@@ -29,12 +34,14 @@ shobj_description = CAST(NULL AS TEXT);
 pg_get_expr = CAST(NULL AS TEXT);
 pg_get_constraintdef = CAST(NULL AS TEXT);
 pg_get_indexdef = CAST(NULL AS TEXT);
+pg_get_partkeydef = CAST(NULL AS TEXT);
 pg_get_triggerdef = CAST(NULL AS TEXT);
 pg_get_serial_sequence = CAST(NULL AS TEXT);
 pg_get_statisticsobjdef_columns = CAST(NULL AS TEXT);
 pg_get_function_result = CAST(NULL AS TEXT);
 pg_get_function_arguments = CAST(NULL AS TEXT);
 pg_tablespace_location = CAST(NULL AS TEXT);
+pg_stat_get_numscans = CAST(NULL AS BIGINT);
 pg_indexam_has_property = false;
 information_schema._pg_expandarray = {'x': $1[1], 'n': 1};
 

@@ -38,12 +38,23 @@ pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid
   FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid;
 
 pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid,
-    typelem, typarray, typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
-    0 AS typcollation, CAST(NULL AS TEXT) AS typdefault
-  FROM (SELECT oid, typname, typlen, 0 AS typelem, typarray, typname || 'in' AS typinput FROM pg_known_types
-        UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_in' FROM pg_known_types);
+    typelem, typarray, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
+    0 AS typcollation, CAST(NULL AS TEXT) AS typdefault, true AS typisdefined, 0 AS typndims,
+    stem || 'in' AS typinput, stem || 'out' AS typoutput, stem || 'recv' AS typreceive, stem || 'send' AS typsend,
+    CASE WHEN typelem <> 0 THEN 'A' WHEN typname = 'bool' THEN 'B' WHEN typname = 'interval' THEN 'T'
+      WHEN typname IN ('date', 'time', 'timestamp', 'timestamptz') THEN 'D'
+      WHEN typname IN ('int2', 'int4', 'int8', 'oid', 'float4', 'float8', 'numeric') THEN 'N'
+      WHEN typname IN ('text', 'name', 'bpchar', 'varchar') THEN 'S' ELSE 'U' END AS typcategory
+  FROM (SELECT oid, typname, typlen, 0 AS typelem, typarray,
+          typname || CASE WHEN regexp_matches(typname, '^(date|time|interval|numeric|uuid|json)') THEN '_' ELSE '' END AS stem
+        FROM pg_known_types
+        UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_' FROM pg_known_types);
 
 pg_tables = SELECT 'public' AS schemaname, name AS tablename, 'tidewater' AS tableowner FROM pg_relations WHERE kind = 'table';
+
+-- Rows are not counted here.
+pg_stat_user_tables = SELECT oid AS relid, 'public' AS schemaname, name AS relname, CAST(NULL AS BIGINT) AS n_live_tup
+  FROM pg_relations WHERE kind <> 'plain_view';
 
 pg_views = SELECT 'public' AS schemaname, name AS viewname, 'tidewater' AS viewowner, definition
   FROM pg_relations WHERE kind = 'plain_view';
@@ -67,7 +78,7 @@ information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS ta
     ordinal AS ordinal_position, CAST(NULL AS TEXT) AS column_default,
     CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, pg_name_of_type(type_oid) AS data_type,
     CAST(NULL AS INTEGER) AS character_maximum_length, digits AS numeric_precision, fraction_digits AS numeric_scale,
-    'pg_catalog' AS udt_schema, t.typname AS udt_name
+    'pg_catalog' AS udt_schema, t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
   FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid ORDER BY table_name, ordinal;
 
 -- What Tidewater has none of.
