@@ -211,7 +211,8 @@ final class Sender implements Router.Follower {
                 ATTEMPT_MILLIS,
                 write.batch().rows(),
                 write.batch().bookmark(),
-                table.schema().fingerprint());
+                table.schema().fingerprint(),
+                null);
         callLeader(ClientProtocol.WRITE, request, ack -> window.onAck(write, ack, System.nanoTime()), problem -> {
             if (problem.code() == ErrorCode.OVERLOADED && problem.retryAfterMillis() != null) {
                 overloadedUntilNanos = System.nanoTime() + MILLISECONDS.toNanos(problem.retryAfterMillis());

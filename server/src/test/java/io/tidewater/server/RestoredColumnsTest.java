@@ -49,7 +49,8 @@ class RestoredColumnsTest {
                     120_000,
                     new BatchBuilder(lost.columns()).addRow(1L, 7L).buildForWrite(),
                     "",
-                    lost.fingerprint());
+                    lost.fingerprint(),
+                    null);
 
             for (int node = 0; node < InProcessCluster.NODES; node++) {
                 Connection connection = new Connection(

@@ -101,7 +101,8 @@ public record WriteRequest(
                     in.readInt(),
                     ColumnBatch.of(ByteBufUtil.getBytes(in)),
                     bookmark,
-                    columns);
+                    columns,
+                    null);
         }
     };
 
@@ -116,34 +117,6 @@ public record WriteRequest(
         }
     }
 
-    /** A write as a client sends it. */
-    public WriteRequest(
-            long tableId,
-            int partition,
-            String producer,
-            long sequence,
-            int generation,
-            long incarnation,
-            Level level,
-            int timeoutMillis,
-            ColumnBatch batch,
-            String bookmark,
-            int columns) {
-        this(
-                tableId,
-                partition,
-                producer,
-                sequence,
-                generation,
-                incarnation,
-                level,
-                timeoutMillis,
-                batch,
-                bookmark,
-                columns,
-                null);
-    }
-
     /** A write that does not say which columns it was built for. */
     public WriteRequest(
             long tableId,
@@ -156,7 +129,19 @@ public record WriteRequest(
             int timeoutMillis,
             ColumnBatch batch,
             String bookmark) {
-        this(tableId, partition, producer, sequence, generation, incarnation, level, timeoutMillis, batch, bookmark, 0);
+        this(
+                tableId,
+                partition,
+                producer,
+                sequence,
+                generation,
+                incarnation,
+                level,
+                timeoutMillis,
+                batch,
+                bookmark,
+                0,
+                null);
     }
 
     /** A write without a bookmark. */
