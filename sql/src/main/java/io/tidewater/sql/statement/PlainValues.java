@@ -7,7 +7,9 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Constants;
+import io.tidewater.sql.tree.SqlDialect;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.temporal.Temporal;
 import java.util.HexFormat;
@@ -26,12 +28,14 @@ public final class PlainValues {
     private final Tokens tokens;
     private final List<@Nullable Object> parameters;
     private final BatchBuilder rows;
+    private final SqlDialect dialect;
     private int lastParameter;
 
     private PlainValues(String values, BatchBuilder rows, List<@Nullable Object> parameters) {
         this.tokens = new Tokens(values);
         this.parameters = parameters;
         this.rows = rows;
+        dialect = SqlDialect.of(values);
     }
 
     /** {@code values} is the statement from its VALUES on, and {@code rows} an empty builder of the columns that it names. */
@@ -97,7 +101,7 @@ public final class PlainValues {
         return token.kind() == Tokens.Kind.STRING && !negative && add(column, token.text());
     }
 
-    private static boolean add(ColumnBuilder column, @Nullable Object value) {
+    private boolean add(ColumnBuilder column, @Nullable Object value) {
         ColumnType type = column.column().type();
         if (value instanceof WordedText(String given, String meant)) {
             return add(column, type.equals(ColumnType.TEXT) ? given : meant);
@@ -107,7 +111,14 @@ public final class PlainValues {
             return isTime ? inUtc != null && add(column, inUtc) : add(column, given);
         }
         if ((value instanceof Double || value instanceof Float) && type.kind() == ColumnType.Kind.DECIMAL) {
-            return add(column, castToDecimal(((Number) value).doubleValue(), type.scale()));
+            double number = ((Number) value).doubleValue();
+            // PostgreSQL first keeps the digits that the float's type is sure of.
+            return add(
+                    column,
+                    dialect == SqlDialect.POSTGRES
+                            ? new BigDecimal(number, new MathContext(value instanceof Float ? 6 : 15))
+                                    .setScale(type.scale(), RoundingMode.HALF_UP)
+                            : castToDecimal(number, type.scale()));
         }
         if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
             // A whole number is cast exactly, and the column refuses any other.
