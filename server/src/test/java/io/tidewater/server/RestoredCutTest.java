@@ -194,21 +194,20 @@ class RestoredCutTest {
         post("/v1/sql", Map.of("sql", "FROM lost", "after", tokens)).ok();
     }
 
+    /** This cluster has the same start records, but after a row. */
     @Test
     void aStartRecordBeyondTheForkGivesWayToItsLastRow() {
-        Token before = Token.parse(cuts.getFirst());
-        Cut cut = before.cuts().getFirst();
+        Cut cut = Token.parse(cuts.getFirst()).cuts().getFirst();
         long[] ahead = Arrays.stream(Token.parse(cutOf(COUNT)).cuts().getFirst().positions())
                 .map(position -> Position.of(Position.epoch(position), 0))
                 .toArray();
         List<String> tokens = List.of(Token.of(List.of(cut.withPositions(ahead)))
-                .withLastRows(
-                        before.starts().stream().map(before.lastRows()::get).toList())
+                .withLastRows(List.of(Position.NONE, Position.NONE, Position.NONE))
                 .inHistory(firstHistory())
                 .toString());
 
-        assertThat(count(Map.of("at", tokens))).isEqualTo(1);
-        assertThat(count(Map.of("since", tokens, "follow", "durable"))).isEqualTo(2);
+        assertThat(count(Map.of("at", tokens))).isZero();
+        assertThat(count(Map.of("since", tokens, "follow", "durable"))).isEqualTo(3);
     }
 
     @Test
