@@ -21,13 +21,13 @@ ROOT = Path(__file__).resolve().parents[2]
 PORTS = 13
 
 
-def free_ports() -> int:
+def free_ports(count: int = PORTS) -> int:
     """The first of enough consecutive free ports, below those that outgoing connections take."""
     while True:
         first = random.randrange(20_000, 32_000)
         with ExitStack() as stack:
             try:
-                for port in range(first, first + PORTS):
+                for port in range(first, first + count):
                     stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
             except OSError:
                 continue

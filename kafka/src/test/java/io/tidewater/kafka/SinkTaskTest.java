@@ -167,6 +167,17 @@ class SinkTaskTest {
     }
 
     @Test
+    void anAnswerExplainsOnlyTheGapsFromBeforeItsQuestion() {
+        FakeWorker worker = running();
+        topic.end = 1;
+        topic.appendRows(5);
+        worker.poll(1);
+        topic.removeBelow(4);
+
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("has lost offset 2");
+    }
+
+    @Test
     void aLossIsFoundWithoutALaterRecord() {
         FakeWorker worker = running();
         topic.appendRows(5);
