@@ -22,7 +22,7 @@ def test_a_kafka_token_comes_once_the_bookmark_has_passed_the_offset(cluster, cl
 
     client.query(f"CREATE TABLE {table} (n BIGINT)")
     write_as_the_sink(0, 7)
-    with pytest.raises(TidewaterError, match="TIMEOUT|below 7"):
+    with pytest.raises(TidewaterError, match="has written those below 7"):
         client.kafka_token(table, "meters", 3, 7, timeout=1)
 
     later = threading.Timer(0.3, write_as_the_sink, (1, 8))
@@ -36,7 +36,10 @@ def test_a_kafka_token_comes_once_the_bookmark_has_passed_the_offset(cluster, cl
 
 def test_the_kafka_example():
     done = subprocess.run(
-        [ROOT / "examples/kafka/run.sh"], env={**os.environ, "PORT": str(free_ports(16))}, capture_output=True, text=True
+        [ROOT / "examples/kafka/run.sh"],
+        env={**os.environ, "PORT": str(free_ports(16))},
+        capture_output=True,
+        text=True,
     )
 
     assert done.returncode == 0, done.stdout + done.stderr

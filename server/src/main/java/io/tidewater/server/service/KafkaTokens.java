@@ -15,13 +15,11 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a Kafka record's offset into a token, by looking at the sink's bookmark until it has passed the record. */
 public final class KafkaTokens {
     private static final long MAX_PAUSE_MILLIS = 50;
-
-    /** The last look leaves this long for its answer, so that a timeout can say how far the sink is. */
-    private static final long LAST_LOOK_MILLIS = 20;
 
     private final Services services;
     private final KafkaOffset record;
@@ -29,6 +27,8 @@ public final class KafkaTokens {
     private final Deadline deadline;
     private final CompletableFuture<?> abandoned;
     private final CompletableFuture<Token> token = new CompletableFuture<>();
+    /** How far the sink was at the last look. */
+    private volatile @Nullable TidewaterException behind;
 
     private KafkaTokens(Services services, KafkaOffset.Request request, Access access, CompletableFuture<?> abandoned) {
         this.services = services;
@@ -51,6 +51,7 @@ public final class KafkaTokens {
     private void look(TableDefinition table, long pauseMillis) {
         String who = requireNonNullElse(record.principal(), access.who());
         String producer = KafkaBookmark.producerId(record.prefix(), record.topic(), record.partition());
+        int leftMillis = deadline.remainingMillis();
         CompletableFuture.completedFuture(table)
                 .thenComposeAsync(
                         _ -> {
@@ -60,27 +61,26 @@ public final class KafkaTokens {
                         },
                         CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS))
                 .thenAccept(latest -> {
-                    long nextPauseMillis = Math.min(pauseMillis + 2, MAX_PAUSE_MILLIS);
                     Optional<Long> next = KafkaBookmark.parse(latest.bookmark()).map(KafkaBookmark::nextOffset);
                     if (next.orElse(0L) > record.offset()) {
                         token.complete(requireNonNull(latest.token()).asCovering());
-                    } else if (abandoned.isDone() || deadline.remainingMillis() < nextPauseMillis + LAST_LOOK_MILLIS) {
-                        throw new TidewaterException(
-                                ErrorCode.TIMEOUT,
-                                "Offset %d has not reached %s: the producer %s of the principal %s has written %s"
-                                        .formatted(
-                                                record.offset(),
-                                                table.name(),
-                                                producer,
-                                                who,
-                                                next.map(offset -> "those below " + offset)
-                                                        .orElse("nothing")));
-                    } else {
-                        look(table, nextPauseMillis);
+                        return;
                     }
+                    String written = next.map(offset -> "those below " + offset).orElse("nothing");
+                    behind = new TidewaterException(
+                            ErrorCode.TIMEOUT,
+                            "Offset %d has not reached %s: the producer %s of the principal %s has written %s"
+                                    .formatted(record.offset(), table.name(), producer, who, written));
+                    if (abandoned.isDone() || deadline.hasPassed()) {
+                        throw behind;
+                    }
+                    look(table, Math.min(pauseMillis + 2, Math.min(MAX_PAUSE_MILLIS, deadline.remainingMillis())));
                 })
                 .exceptionally(failure -> {
-                    token.completeExceptionally(failure);
+                    // The last look has no time for its answer, which says nothing about the partition.
+                    boolean ranOut = TidewaterException.from(failure).code().isTransient()
+                            && pauseMillis + MAX_PAUSE_MILLIS >= leftMillis;
+                    token.completeExceptionally(ranOut ? requireNonNullElse(behind, failure) : failure);
                     return null;
                 });
     }
