@@ -176,8 +176,8 @@ def test_a_wide_decimal_s_bounds_are_exact_since_engines_answer_min_and_max_from
     [
         ("GET", "namespaces?parent=absent", 404, "NoSuchNamespaceException"),
         ("GET", "namespaces/default/tables/absent", 404, "NoSuchTableException"),
-        ("GET", "namespaces/default/views/absent", 404, "NotFoundException"),
-        ("DELETE", "namespaces/default/tables/absent", 400, "BadRequestException"),
+        ("GET", "namespaces/default/views/absent", 404, "NOT_FOUND"),
+        ("DELETE", "namespaces/default/tables/absent", 400, "INVALID_REQUEST"),
     ],
 )
 def test_every_error_of_the_catalog_has_iceberg_s_form(cluster, method, path, status, kind):

@@ -1,6 +1,7 @@
 package io.tidewater.server.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Problem;
 
 /** Errors as Iceberg's REST specification has them. Its clients can read no other form. */
 public final class IcebergErrors {
@@ -9,23 +10,14 @@ public final class IcebergErrors {
 
     private IcebergErrors() {}
 
-    static ObjectNode of(int status, String message) {
-        return of(status, typeOf(status), message);
+    /** Clients go by the status, except for a missing table or namespace, so the type is the code that other paths give. */
+    static ObjectNode of(Problem problem) {
+        return of(problem.code().httpStatus(), problem.code().name(), problem.message());
     }
 
     public static ObjectNode of(int status, String type, String message) {
         ObjectNode body = Json.object();
         body.putObject("error").put("message", message).put("type", type).put("code", status);
         return body;
-    }
-
-    private static String typeOf(int status) {
-        return switch (status) {
-            case 401 -> "NotAuthorizedException";
-            case 403 -> "ForbiddenException";
-            case 404 -> "NotFoundException";
-            case 429, 503 -> "ServiceUnavailableException";
-            default -> status < 500 ? "BadRequestException" : "ServiceFailureException";
-        };
     }
 }

@@ -46,10 +46,7 @@ public final class Json {
 
     static void sendError(Exchange exchange, Problem problem) {
         int status = problem.code().httpStatus();
-        send(
-                exchange,
-                status,
-                exchange.isUnder(IcebergErrors.PATH) ? IcebergErrors.of(status, problem.message()) : error(problem));
+        send(exchange, status, exchange.isUnder(IcebergErrors.PATH) ? IcebergErrors.of(problem) : error(problem));
     }
 
     static ObjectNode error(Problem problem) {
