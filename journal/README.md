@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry describes the
 code as it was then. [The manual](../README.md#manual) describes it now, and [Performance](../docs/performance.md) has the current figures.
 
-[bugs/](bugs) has one file for each bug that testers found in 0.3.0 or in its fixes: who found it, how it showed, its cause, the fix, what failed, its cost and its test.
+[bugs/](bugs) has one file for each bug that testers found in 0.3.0, in 0.4.0 or in their fixes: who found it, how it showed, its cause, the fix, what failed, its cost and its test.
 [cost-of-the-fixes](cost-of-the-fixes.md) times them together. [open-leads](open-leads.md) lists what is still to be tried.
 
 ## The write path and the log
@@ -51,6 +51,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [voters-and-old-disks](voters-and-old-disks.md) | Why a restarted voter asks all the others before it votes |
 | [definitions-lease](definitions-lease.md) | Why a node serves clients only under a lease on its names and keys |
 | [cluster-identity](cluster-identity.md) | Keeping replaced nodes, second clusters and wrong stores out |
+| [history-ids](history-ids.md) | A timeline ID for each restore, and what it made needless |
 
 ## The lake and the object store
 
@@ -99,6 +100,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [sql-confinement](sql-confinement.md) | Confining SQL and admitting queries. Its size guards have given way to the next entry |
 | [engine-process](engine-process.md) | Why DuckDB has a process of its own |
 | [duckdb-threads](duckdb-threads.md) | Why DuckDB gets no threads of its own |
+| [postgres-dialect](postgres-dialect.md) | How the PostgreSQL port gets its meanings, and what a real PostgreSQL showed |
+| [typed-parameters](typed-parameters.md) | How a parameter's type travels, and what JSON's numbers mean |
 
 ## Views and search
 
@@ -132,6 +135,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [load-guesses-less](load-guesses-less.md) | When `load` asks instead of guessing |
 | [short-commands](short-commands.md) | Class archives for commands, and none for nodes |
 | [keys-and-principals](keys-and-principals.md) | Revocable keys, principals and TLS |
+| [kafka-sink](kafka-sink.md) | Why the offset is in the bookmark, how gaps are told from loss, and the sink's speed |
+| [histograms-and-the-last-hour](histograms-and-the-last-hour.md) | Histograms, lag as a metric, and the console's history |
 
 ## Testing
 

@@ -1,6 +1,6 @@
 # Leads that nobody has followed up
 
-Testers and developers (all models) saw these once, or only read them, while 0.4.0 was being finished. None has a test. Those that could lose or change rows come first.
+Testers and developers (all models) saw these once, or only read them, while 0.4.0 and 0.5.0 were being made. None has a test. Those that could lose or change rows come first.
 
 | Part | Lead | From |
 |---|---|---|
@@ -9,7 +9,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
 | Store | A node that takes its store for a copy cannot be cleared while no other can confirm it | Reading |
 | Backups | `restore` takes no lock on its folder, so a `backup` can delete files under it. One that is killed just after its last step is complete, but its rerun says that the store is in use | Reading |
-| Store | Two clusters from one plain copy still share their ID, incarnation and schema versions. So a cut with only the copy's rows can be read under the other's columns | Reading |
 | Store | A copy of the store is told apart by its address only. One that is served under an address that the original has or had passes, and so does any for a node from a 0.3.0 folder that joined during an outage, until its proof. The voters refuse its commits. The nodes' greeting has no incarnation | Reading |
 | Store | A restore does not hear a running survivor that knows none of the new voters' addresses for the store and cannot prove it anew. It goes ahead as if that node were stopped | Reading |
 | Store | A saved catalog version from before 0.4.0 names no incarnation, so it is still used after a restore, until the node has saved another | Reading |
@@ -18,14 +17,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Store | While the voters move to a copy of the store, a node that is left running can commit its own table to the old one. The new store is then refused for that table, and named. A `PURGE` on an old copy leaves the table's files in the right store | Seen once; reading |
 | Store | A store that was moved under 0.3.0, and committed to since, can keep manifests that name the old place, so outside readers fail. Backup and restore mends it | Reading |
 | Refusals | On the PostgreSQL port asyncpg cannot prepare `ts - $1 > interval ...`, and is told text for `f * $1` | Seen |
-| Values | On the PostgreSQL port `PIVOT (... FOR t IN ('22:00'))` on a TIME matches nothing without a cast. It was not compared with plain DuckDB | Seen |
-| Values | There, `round` keeps three places of `-f::numeric` and `a[1]::numeric`, and five of `extract(epoch ...)::numeric`. `decode('0102', 'hex')` gives the text's own bytes | Seen |
-| Controller | A folder that a move left behind forgets its address if it is started once at another, and might then take its node's ID at the old one | Reading |
-| Cuts | A read whose `at` is an epoch before its `since` in one partition, with no row between them, is answered. An independent checker flagged that as a cut before a token | Seen once |
-| Values | A parameter over HTTP with an exponent is a DECIMAL, where its literal is a DOUBLE, so a list or `UNION` cuts 1.2345678901234e-20 beside 1e15. Arrow takes `True` for 1.0 in a frame's column that begins with a float | Seen once each |
-| Lake | pyiceberg's filters on a widened column gave wrong rows for literals that the old type cannot hold. It may be pyiceberg's fault | Seen in 5 of 21 tables |
 | Retention | A table whose only floors are from 0.3.0 is read without them while its catalog cannot be read | Reading |
-| Values | On the PostgreSQL port a column without an alias is labelled with the rewritten SQL, and a statement is described by today's columns at an earlier cut too. A cancel just before pgJDBC's own Sync may be lost | Seen; reading |
 | Values | On the PostgreSQL port `coalesce($1, day)` with a varchar gives a TIMESTAMP, and `SELECT date($1), $1` describes `$1` as text; 0.3.0 said date | Seen once |
 | Controller | A partition could not be reached for 60 s after a node came back empty. The run kept no logs | Seen once |
 | Controller | Voters keep an old address of the store as an alias for good | Reading |
@@ -42,5 +34,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Memory | With `query.long_concurrency` raised and the spill folder full, one of 16 paused cursors was refused with `OVERLOADED`. A task that goes on after a long pause fails with `UNAVAILABLE` if its rows have moved to files | Seen once; reading |
 | Memory | An index keeps nulls at their full width | Seen |
 | Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket. Each read of a view may hold back 64 MiB of unsaved rows that no budget counts; 32 such readers ended no node | Reading |
+| Controller | After a voter's disk had been full for 10 s, that voter lacked committed changes for over 90 s, and `system.failures` said so. Its log was not kept, and five more runs did not repeat it | Seen once |
+| PostgreSQL | A cancel just before pgJDBC's own Sync may be lost | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
