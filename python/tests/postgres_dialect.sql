@@ -98,6 +98,13 @@ SELECT date_bin({{'15 minutes'|interval '7 days'|'1.5 seconds'}}, {{ts|tz|day}},
 SELECT to_char({{ts|tz}}, {{'YYYY-MM-DD HH24:MI:SS.MS US TZ'|'FMDay, FMDDth FMMonth YY HH12:MI am'|'Day DY dy Month MON "Q"Q IYYY-IW-ID'|'DDD D WW W J CC SSSS FF2 OF TZH:TZM'|'yyyy-mm-dd"T"hh24:mi'|''}}) FROM compared ORDER BY id
 SELECT to_char(day, 'YYYY-MM'), to_char({{n|price|f|big * 1000|0}}, {{'99999'|'00000'|'99,999.99'|'FM99,990.00'|'FM99999.99'|'99990D9'}}) FROM compared ORDER BY id
 
+-- Storing
+CREATE TABLE stored (k INTEGER, n INTEGER, d NUMERIC(10,2), s TEXT)
+INSERT INTO stored VALUES (1, 5 / 2.0, 2.675::float, 1::float), (2, 2.5::float, 1.005::real, 1.1::real)
+INSERT INTO stored SELECT 3, avg(n) * 2, max(f) - 0.825, max(f) * 2 FROM compared
+INSERT INTO stored WITH q AS (SELECT 4, 5 / 2.0, f, f * 1000 FROM compared WHERE id = 1) SELECT * FROM q UNION ALL SELECT 5, 1, 1, 1
+SELECT * FROM stored ORDER BY k
+
 -- Views
 CREATE VIEW halves AS SELECT id, n / 2 AS half, s LIKE 'tx\_%' AS is_tx, f::numeric AS exact FROM compared
 CREATE MATERIALIZED VIEW totals AS SELECT id / 2 AS pair, sum(n) AS total, sum(n) / 2 AS half, avg(big), count(*) FROM compared GROUP BY id / 2

@@ -115,6 +115,20 @@ class PostgresDialectTest extends PostgresFixture {
         }
     }
 
+    /** asyncpg encodes a value by the type that it is told. */
+    @Test
+    void aParameterInArithmeticIsDescribedAsItsNeighbour() throws SQLException {
+        try (PreparedStatement select =
+                connection.prepareStatement("SELECT wh / ?, ? % id, wh::float * ?, site || ? FROM readings")) {
+            for (int number = 1; number <= 4; number++) {
+                String type = List.of("int4", "int8", "float8", "text").get(number - 1);
+                assertThat(select.getParameterMetaData().getParameterTypeName(number))
+                        .isEqualTo(type);
+                assertThat(select.getMetaData().getColumnTypeName(number)).isEqualTo(type);
+            }
+        }
+    }
+
     @Test
     void anInvalidStatementHasItsOwnErrorAndARefusalSaysWhatToDo() {
         assertThat(stateOf(() -> run("SELECT missing / 2 FROM readings"))).isEqualTo("42703");

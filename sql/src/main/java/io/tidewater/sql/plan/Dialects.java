@@ -27,6 +27,7 @@ final class Dialects {
     private record Catalog(
             Function<String, Optional<Translator.Table>> tables,
             Function<Query, Optional<SqlDialect>> views,
+            boolean isDescribed,
             Consumer<Query> binding)
             implements Translator.Catalog {
         @Override
@@ -56,12 +57,19 @@ final class Dialects {
     }
 
     /** {@code binding} throws DuckDB's error for a query on these sources. */
-    Query translate(ParsedSelect statement, Map<String, Source> sources, Consumer<Query> binding, Deadline deadline) {
+    Query translate(
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            List<String> targets,
+            boolean isDescribed,
+            Consumer<Query> binding,
+            Deadline deadline) {
         Catalog catalog = new Catalog(
                 name -> Optional.ofNullable(sources.get(name)).map(source -> tableOf(source, deadline)),
                 statement::dialectOfView,
+                isDescribed,
                 binding);
-        return translator.translate(statement.query(), statement.dialect(), catalog, deadline);
+        return translator.translate(statement.query(), statement.dialect(), catalog, targets, deadline);
     }
 
     /** A materialized view's SELECT, confined. */
@@ -70,7 +78,7 @@ final class Dialects {
             return Confinement.apply(parser.parse(view.sql(), deadline), SqlDialect.DUCKDB);
         }
         Translator.Defined defined = defined(table, view, deadline);
-        return translator.translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), deadline);
+        return translator.translate(defined.query(), SqlDialect.POSTGRES, defined.catalog(), List.of(), deadline);
     }
 
     private Translator.Table tableOf(Source source, Deadline deadline) {
@@ -99,7 +107,7 @@ final class Dialects {
         };
         return new Translator.Defined(
                 written.withBody(((Select) written.body()).withFrom(rows)),
-                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), binding));
+                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), false, binding));
     }
 
     private static Translator.Stored stored(List<Column> fields) {

@@ -45,7 +45,8 @@ public final class Planner {
             Set<Long> smallTables,
             boolean pushesWork) {}
 
-    private record Translation(ParsedSelect statement, Map<String, Source> sources) {}
+    private record Translation(
+            ParsedSelect statement, Map<String, Source> sources, List<String> targets, boolean isDescribed) {}
 
     private record Texts(ParsedSelect statement, Map<String, Source> sources, List<String> targets, String signature) {}
 
@@ -88,7 +89,8 @@ public final class Planner {
             Deadline deadline) {
         Map<Integer, Expr> literals = statement.shapingParameters().stream()
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
-        Shape shape = new Shape(inDuckDb(statement, sources, deadline), literals, sources, smallTables, true);
+        Shape shape =
+                new Shape(inDuckDb(statement, sources, List.of(), deadline), literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
                 ? plans.get(shape, deadline, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
@@ -107,7 +109,8 @@ public final class Planner {
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
         return statement.shapingParameters().isEmpty() && !(statement.makesRows() && statement.parameterCount() > 0)
                 ? Optional.of(plan(
-                        new Shape(inDuckDb(statement, sources, deadline), Map.of(), sources, Set.of(), false),
+                        new Shape(
+                                inDuckDb(statement, sources, List.of(), deadline), Map.of(), sources, Set.of(), false),
                         arguments,
                         deadline))
                 : Optional.empty();
@@ -125,7 +128,7 @@ public final class Planner {
             Arguments arguments,
             List<String> targets,
             Deadline deadline) {
-        ParsedSelect statement = inDuckDb(written, sources, deadline);
+        ParsedSelect statement = inDuckDb(written, sources, targets, deadline);
         Function<@Nullable Object, @Nullable Kind> kinds = kindsIn(statement, sources);
         if (given.stream().allMatch(value -> kinds.apply(value) == null)) {
             return statement;
@@ -149,7 +152,10 @@ public final class Planner {
             Deadline deadline) {
         Binding binding = new Binding(sources, deadline);
         return Binder.unlessInvalid(() -> new MetTypes(
-                                inDuckDb(statement, sources, deadline).query(), values, untyped)
+                                inDuckDb(statement, sources, List.of(), deadline)
+                                        .query(),
+                                values,
+                                untyped)
                         .find(binding, targets))
                 .flatMap(found -> found);
     }
@@ -163,8 +169,11 @@ public final class Planner {
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
-        Engine.Description found = binder.describe(
-                declare(inDuckDb(statement, sources, deadline).query(), new HashMap<>(sources), binder));
+        Engine.Description found = binder.describe(declare(
+                inDuckDb(new Translation(statement, sources, List.of(), true), deadline)
+                        .query(),
+                new HashMap<>(sources),
+                binder));
         List<ResultColumn> parameters = found.parameters();
         return new Engine.Description(
                 parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())),
@@ -189,21 +198,28 @@ public final class Planner {
     }
 
     /** The statement in DuckDB's dialect. It is the same object each time, if the statement is remembered. */
-    private ParsedSelect inDuckDb(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
+    private ParsedSelect inDuckDb(
+            ParsedSelect statement, Map<String, Source> sources, List<String> targets, Deadline deadline) {
+        return inDuckDb(new Translation(statement, sources, targets, false), deadline);
+    }
+
+    private ParsedSelect inDuckDb(Translation wanted, Deadline deadline) {
+        ParsedSelect statement = wanted.statement();
+        Map<String, Source> sources = wanted.sources();
         if (!statement.needsTranslation()) {
             return statement;
         }
         Supplier<ParsedSelect> translate = () -> statement.translatedAs(dialects.translate(
                 statement,
                 sources,
+                wanted.targets(),
+                wanted.isDescribed(),
                 query -> {
                     Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
                     binder.describe(declare(query, new HashMap<>(sources), binder));
                 },
                 deadline));
-        return statement.isRemembered()
-                ? translations.get(new Translation(statement, sources), deadline, translate)
-                : translate.get();
+        return statement.isRemembered() ? translations.get(wanted, deadline, translate) : translate.get();
     }
 
     private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {

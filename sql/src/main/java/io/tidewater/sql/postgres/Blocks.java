@@ -76,6 +76,25 @@ final class Blocks {
         return new Block(block.query().withCtes(translated), block.columns());
     }
 
+    /** The query, ready for its columns to be cast to these types. */
+    Query beforeStoring(Block block, List<String> types) {
+        if (dialect == SqlDialect.DUCKDB
+                || types.isEmpty()
+                || block.columns().list().size() != types.size()) {
+            return block.query();
+        }
+        List<Item> items = new ArrayList<>();
+        for (Column column : block.columns().list()) {
+            Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);
+            items.add(Item.of(new Conversions(terms)
+                    .beforeStoring(value, types.get(items.size()))
+                    .expr()));
+        }
+        return items.stream().allMatch(item -> item.value() instanceof Expr.Positional)
+                ? block.query()
+                : Query.of(Select.of(items, new Relation.Derived(block.query(), Relation.Alias.of("inserted")), null));
+    }
+
     private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
         Relation.Alias alias = new Relation.Alias("", cte.columns(), "");
         Block block;

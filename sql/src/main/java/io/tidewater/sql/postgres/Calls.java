@@ -137,8 +137,8 @@ final class Calls {
         if (operands.size() != 2) {
             return terms.asNumberOf(call(call, operands), operands);
         }
-        Term left = operands.getFirst();
-        Term right = operands.getLast();
+        Term left = beside(operands.getFirst(), operands.getLast());
+        Term right = beside(operands.getLast(), operands.getFirst());
         boolean divides = call.name().equals("/");
         Kind kind = terms.require(left).with(terms.require(right));
         if (divides && kind == Kind.UNKNOWN) {
@@ -164,6 +164,15 @@ final class Calls {
         }
         // DuckDB's // divides in its operands' type, and fails on a zero.
         return (divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right))).withKind(kind);
+    }
+
+    private Term beside(Term operand, Term other) {
+        return switch (other.kind()) {
+            case INT4 -> terms.describedAs(operand, "INTEGER");
+            case INT8 -> terms.describedAs(operand, "BIGINT");
+            case FLOAT8 -> terms.describedAs(operand, "DOUBLE");
+            default -> operand;
+        };
     }
 
     private boolean isExact(Term value) {
@@ -209,7 +218,11 @@ final class Calls {
         }
         return kinds.contains(Kind.BYTEA) && !kinds.contains(Kind.TEXT)
                 ? call(call, operands)
-                : call(call, operands.stream().map(conversions::toText).toList());
+                : call(
+                        call,
+                        operands.stream()
+                                .map(operand -> terms.describedAs(conversions.toText(operand), "TEXT"))
+                                .toList());
     }
 
     /** As a type's output function spells it, which for a boolean is not its cast. */

@@ -72,6 +72,19 @@ final class Conversions {
         };
     }
 
+    /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floating point differs. */
+    Term beforeStoring(Term value, String type) {
+        boolean isFloating = value.kind() == Kind.FLOAT4
+                || value.kind() == Kind.FLOAT8
+                || (value.kind() == Kind.NUMERIC && isInexact(value));
+        return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
+            case INT4, INT8 -> isInexact(value) ? terms.fill("round($1)", value) : value;
+            case NUMERIC -> digits(value);
+            case TEXT -> toText(value);
+            default -> value;
+        };
+    }
+
     /** A cast to a {@code numeric} without a scale. */
     Term toNumeric(Term value) {
         String string = value.string();

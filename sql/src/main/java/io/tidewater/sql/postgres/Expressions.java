@@ -165,6 +165,11 @@ final class Expressions {
         }
         return switch (expr) {
             case Expr.Cast cast when !cast.orNull() -> conversions.cast(operands.getFirst(), cast.type());
+            // So an INSERT converts its VALUES.
+            case Expr.Cast cast -> {
+                Term value = conversions.beforeStoring(operands.getFirst(), cast.type());
+                yield terms.over(new Expr.Cast(value.expr(), cast.type(), true), List.of(value));
+            }
             case Expr.Call call -> calls.translate(call, operands);
             case Expr.Window window -> calls.translate(window, operands);
             case Expr.Operation operation -> operations.translate(operation.operator(), operands);

@@ -31,10 +31,12 @@ final class Terms {
 
     private final Function<Query, List<ResultColumn>> binder;
     private final Function<String, Expr> templates;
+    private final boolean isDescribed;
     private boolean lacksType;
 
     /** The binder gives no columns for a query that is invalid. */
-    Terms(Function<Query, List<ResultColumn>> binder, Function<String, Expr> templates) {
+    Terms(Function<Query, List<ResultColumn>> binder, Function<String, Expr> templates, boolean isDescribed) {
+        this.isDescribed = isDescribed;
         this.binder = binder;
         this.templates = templates;
     }
@@ -48,6 +50,13 @@ final class Terms {
     Kind require(Term term) {
         lacksType |= term.kind() == Kind.INVALID;
         return term.kind();
+    }
+
+    /** If the statement is only described, gives an open parameter the type that PostgreSQL tells its client. A value has its own. */
+    Term describedAs(Term term, String type) {
+        return isDescribed && term.expr() instanceof Expr.Parameter && term.kind() == Kind.UNKNOWN
+                ? cast(term, type)
+                : term;
     }
 
     List<ResultColumn> bind(Query query) {

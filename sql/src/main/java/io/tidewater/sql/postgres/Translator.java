@@ -35,6 +35,9 @@ public final class Translator {
             return Optional.empty();
         }
 
+        /** Whether only the query's types are wanted, before its parameters have values. */
+        boolean isDescribed();
+
         /** Throws DuckDB's error, if it has one for the translated query. */
         void requireValid(Query query);
     }
@@ -63,11 +66,15 @@ public final class Translator {
         return Overloads.has(function);
     }
 
-    /** The dialect is that of the query itself. Its views have their own. */
-    public Query translate(Query query, SqlDialect dialect, Catalog catalog, Deadline deadline) {
-        Terms terms = new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline));
-        Query translated =
-                new Blocks(terms, catalog, dialect).translate(query, null).query();
+    /**
+     * @param dialect of the query itself. Its views have their own
+     * @param targets the types that its columns are inserted as, or none if it is shown
+     */
+    public Query translate(Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
+        Terms terms =
+                new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
+        Blocks blocks = new Blocks(terms, catalog, dialect);
+        Query translated = blocks.beforeStoring(blocks.translate(query, null), targets);
         if (terms.lacksType()) {
             catalog.requireValid(translated);
             throw SqlErrors.notAsInPostgres("An operand whose type is unclear", "cast it");
