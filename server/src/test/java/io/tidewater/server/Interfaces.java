@@ -83,8 +83,10 @@ final class Interfaces implements AutoCloseable {
         return result.toString();
     }
 
+    /** The answers are compared with DuckDB's, which for a row with a null is not PostgreSQL's. */
     private Connection connect(String options) throws SQLException {
         return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater&%s".formatted(cluster.port(2) + 2, options));
+                "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater&options=-c%%20tidewater.dialect=duckdb&%s"
+                        .formatted(cluster.port(2) + 2, options));
     }
 }

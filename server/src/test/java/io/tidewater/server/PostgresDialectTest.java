@@ -130,6 +130,16 @@ class PostgresDialectTest extends PostgresFixture {
     }
 
     @Test
+    void aDoubleIsStoredByItsFifteenDigits() throws SQLException {
+        run("CREATE TABLE prices (price DECIMAL(10,2))");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO prices VALUES (?)")) {
+            insert.setDouble(1, 1.005);
+            insert.execute();
+        }
+        assertThat(run("FROM prices")).containsExactly("1.01");
+    }
+
+    @Test
     void anInvalidStatementHasItsOwnErrorAndARefusalSaysWhatToDo() {
         assertThat(stateOf(() -> run("SELECT missing / 2 FROM readings"))).isEqualTo("42703");
         assertThat(stateOf(() -> run("SELECT to_char(true, 'x')"))).isEqualTo("42883");
