@@ -159,6 +159,7 @@ final class Conversions {
         return switch (terms.require(value)) {
             case TIMESTAMP -> terms.fill("replace(CAST($1 AS TEXT), ' ', 'T')", value);
             case TIMESTAMPTZ -> terms.fill("replace(replace(CAST($1 AS TEXT), ' ', 'T'), '+00', '+00:00')", value);
+            case FLOAT4 -> terms.cast(toText(value), "DOUBLE");
             case INTERVAL, BYTEA -> toText(value);
             case ARRAY, OTHER -> {
                 if (value.sqlType().matches("(?s).*\\b(TIMESTAMP|TIMESTAMPTZ|INTERVAL|BLOB)\\b.*")) {
