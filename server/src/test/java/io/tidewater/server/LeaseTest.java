@@ -51,10 +51,13 @@ class LeaseTest {
                     for (InProcessCluster.Answer answer : List.of(
                             post(given, "/v1/sql", "{'sql': 'SHOW TABLES'}"),
                             post(given, "/v1/tables/t/rows", "{'n': 1}"),
-                            get(given, "/v1/tables/t"),
-                            get(given, "/iceberg/v1/namespaces/default/tables"))) {
+                            get(given, "/v1/tables/t"))) {
                         assertThat(answer.error(503, "UNAVAILABLE").toString()).contains(NO_LEASE, "not_written");
                     }
+                    assertThat(get(given, "/iceberg/v1/namespaces/default/tables")
+                                    .error(503, "503")
+                                    .toString())
+                            .contains(NO_LEASE, "UNAVAILABLE");
                 }
                 assertThatThrownBy(() -> statement.execute("SHOW TABLES")).hasMessageContaining(NO_LEASE);
                 assertThatThrownBy(() -> DriverManager.getConnection(url, "guest", key))

@@ -157,7 +157,11 @@ public final class Runner {
                 case Statement.Wait wait -> {
                     String stage = valueOf(wait.stage(), portal);
                     // The tokens are spelled as that setting's are.
-                    backend.awaitStage(session.variables().with("tidewater.after", valueOf(wait.tokens(), portal)).after(), stage);
+                    backend.awaitStage(
+                            session.variables()
+                                    .with("tidewater.after", valueOf(wait.tokens(), portal))
+                                    .after(),
+                            stage);
                     yield Rows.of(WAIT_COLUMNS, List.of(List.of(stage)));
                 }
                 case Statement.SetConfig set -> {
