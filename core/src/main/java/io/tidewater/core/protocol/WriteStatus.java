@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param token if written: covers the batch
  * @param nextSequence the producer's next free sequence
  * @param generation the producer's latest, which its writes must carry from now on
- * @param incarnation the cluster's, which rises with every restore. Nodes before release 0.4.0 give 0
+ * @param incarnation a name for the cluster's, which changes with every restore. Nodes before release 0.4.0 give 0
  * @param held whether the latest generation was made by a call of the holder that asks
  * @param bookmark that of the producer's latest batch that had one
  */

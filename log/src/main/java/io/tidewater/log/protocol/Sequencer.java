@@ -57,7 +57,7 @@ final class Sequencer {
         } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
             call.refuse(invalid(request.sequence(), request.generation()));
         } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
-            if (isRestoredSince(request.incarnation())) {
+            if (incarnation(request.incarnation()).isOver()) {
                 refuse(leadership, writer, restored(request, producer), call);
             } else {
                 Origin origin = new Origin(
@@ -175,14 +175,15 @@ final class Sequencer {
             Leadership leadership, Writer writer, StatusRequest request, int generation, Call<WriteStatus> call) {
         Tenure tenure = new TenureArchive(leadership, request.producer(), writer.producer).tenureOf(request.sequence());
         boolean isCallers = request.holder() != 0 && tenure.holder() == request.holder();
+        NamedIncarnation named = incarnation(request.incarnation());
         // A restore can lose the caller's fence, and its generation may then be given out again.
-        boolean mayBeReissued = isRestoredSince(request.incarnation())
-                && tenure.incarnation() != request.incarnation()
+        boolean mayBeReissued = named.isOver()
+                && !named.is(tenure.incarnation())
                 && request.holder() != 0
                 && generation > 0
                 && !isCallers;
         // No later incarnation takes the caller's attempts, whatever its generations are.
-        boolean followsRestore = request.incarnation() != 0 && tenure.incarnation() > request.incarnation();
+        boolean followsRestore = named.isReplacedBy(tenure.incarnation());
         if (request.generation() == null) {
             reportWritten(leadership, writer, request, call);
         } else if (followsRestore && !isCallers && !tenure.mixed()) {
@@ -228,14 +229,14 @@ final class Sequencer {
 
     /** Generations from before a restore do not compare with later ones, so only the ID's holder may raise them. */
     private boolean hasPassedOn(StatusRequest request, Producer producer) {
-        return isRestoredSince(request.incarnation())
+        return incarnation(request.incarnation()).isOver()
                 && request.holder() != 0
                 && producer.holder() != 0
                 && producer.holder() != request.holder();
     }
 
-    private boolean isRestoredSince(long incarnation) {
-        return incarnation != 0 && incarnation != local.wal().incarnation();
+    private NamedIncarnation incarnation(long name) {
+        return NamedIncarnation.parse(name, local.wal().incarnation(), local.history().get());
     }
 
     private WriteStatus notWritten(StatusRequest request, Producer producer) {
@@ -249,7 +250,7 @@ final class Sequencer {
                 written,
                 producer.nextSequence(),
                 producer.generation(),
-                local.wal().incarnation(),
+                NamedIncarnation.nameOf(local.wal().incarnation(), local.history().get()),
                 request.holder() != 0 && request.holder() == producer.holder(),
                 producer.bookmark().isEmpty() ? null : producer.bookmark());
     }

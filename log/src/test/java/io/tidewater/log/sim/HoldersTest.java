@@ -114,6 +114,41 @@ class HoldersTest {
     }
 
     @Test
+    void aSecondClusterFromOneCopyOfTheStoreTakesNoAttemptOfTheFirstAndCallsNoneWritten() {
+        Scene scene = new Scene(1);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 0, 0);
+        awaitDurable(scene);
+        scene.lake.seals = _ -> false;
+        restart(scene, () -> scene.controller.restore(5_000));
+        WriteStatus first = status(scene, opening(7)).value();
+        restart(scene, () -> {
+            scene.world.nodes.forEach(node -> node.disk.wipe());
+            scene.controller.restoreAgain(10_000);
+        });
+        WriteStatus second = status(scene, opening(8)).value();
+        assertThat(second.generation()).isEqualTo(first.generation());
+
+        Reply<WriteAck> late =
+                write(scene, scene.world.promises.newWrite(0, ID, 1, 1), first.generation(), first.incarnation());
+        assertThat(late.is(ErrorCode.FENCED)).isTrue();
+        write(scene, scene.world.promises.newWrite(0, ID, 1, 1), second.generation(), second.incarnation());
+
+        for (int restores = 0; restores < 2; restores++) {
+            assertThat(status(scene, new StatusRequest(TABLE, ID, 1, 1, 7, first.incarnation(), null, 700))
+                            .value()
+                            .written())
+                    .isFalse();
+            assertThat(status(scene, new StatusRequest(TABLE, ID, 1, 1, 9, second.incarnation(), null, 700))
+                            .value()
+                            .written())
+                    .as("its writer has restarted, and drawn another holder")
+                    .isTrue();
+            scene.lake.seals = _ -> true;
+            restore(scene, 3 + restores);
+        }
+    }
+
+    @Test
     void whatAnEarlierReleaseDidNotStoreIsUnknownAndAllLaterBatchesAreSettled() {
         Scene scene = new Scene(1);
         for (int batch = 0; batch < 90; batch++) {

@@ -6,6 +6,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.log.Batches;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class ModelController implements ControlPlane {
     private final List<Assignment> assignments = new ArrayList<>();
     private ClusterState state = ClusterState.UNKNOWN;
     private long incarnation = 1;
+    private History history = new History(1, List.of());
 
     public ModelController(World world) {
         this.world = world;
@@ -75,6 +77,13 @@ public final class ModelController implements ControlPlane {
     /** Starts a new incarnation from the catalog alone. */
     public void restore(int epochCeiling) {
         incarnation++;
+        history = history.fork(Long.MAX_VALUE - epochCeiling, epochCeiling, List.of());
+        createTable(epochCeiling);
+    }
+
+    /** Starts from the copy of the store that the last restore started from, and so at the same incarnation. */
+    void restoreAgain(int epochCeiling) {
+        history = new History(Long.MAX_VALUE - epochCeiling, history.ancestors());
         createTable(epochCeiling);
     }
 
@@ -275,7 +284,7 @@ public final class ModelController implements ControlPlane {
                 : Map.of(
                         TABLE,
                         new TablePlacement(Batches.table(TABLE, world.partitions), List.copyOf(assignments), "n0", 1));
-        ClusterState news = new ClusterState(state.version() + 1, incarnation, Map.copyOf(members), tables);
+        ClusterState news = new ClusterState(state.version() + 1, incarnation, Map.copyOf(members), tables, history);
         state = news;
         for (Member member : members.values()) {
             SimNode node = world.node(member.id());
