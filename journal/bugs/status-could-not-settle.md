@@ -36,6 +36,26 @@ The count of pages is stored nowhere, which leaves the producer's format alone. 
 
 **Cost.** 25 bytes of disk on each replica for each takeover that writes, for good. Log format 5 and state format 3; earlier ones are read as they are. A snapshot must fit one message, so one replica's producers on the heap fall from 28,672 to 23,552.
 
+## Two clusters from one copy of the store
+
+**Found by** an independent tester (a model), after the above. Each restore adds one to the record's incarnation, so two from one plain copy both had number 2, and both gave out the same generations.
+The second took a write that named the first's, and said `written` to the first's holder of a batch that was another's. Restores of a backup are numbered by the clock, and did not meet.
+
+A restored cluster now names its incarnation to clients with 21 bits of its history's ID (`NamedIncarnation`). Clients only hand the number back, so those of 0.4.0 gain too.
+
+| Option | Why not |
+|---|---|
+| A random leap of the incarnation itself | It would pass the clock, by which a restored backup gets above all its forerunners and shuts their nodes out |
+| A history ID in each write and status call | A new field on both ports, which released clients do not send |
+| `unknown` whenever the generation is another holder's | A program that stores its generation and draws a new holder could no longer settle its own batch |
+
+## A failed call said `not_written`
+
+The same tester's record had 4,613 failed status calls with the outcome `not_written`, about batches that were in the table. A node that is starting or lacks its lease gives that to every request, and means the request.
+Since a call at level `durable` can fail with `written` or `unknown` of the batch, callers have reason to read it as the batch's. HTTP and the Java client now give `unknown` there. Python's `settle` already did.
+
+## Limits and tests
+
 **What is left.** What releases up to 0.4.0 merged or never stored cannot be recovered. A caller that names no incarnation cannot be told from the holder that got its generation again after a restore.
 
-**Tests.** `HoldersTest`: four scenes, and its seeded runs now fail on any `unknown`. `StoredProducerTest` and `StateCodecTest` read the old formats.
+**Tests.** `HoldersTest`: five scenes, and its seeded runs now fail on any `unknown`. `RetriesTest` has the failed call. `StoredProducerTest` and `StateCodecTest` read the old formats.

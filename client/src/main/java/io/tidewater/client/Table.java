@@ -16,6 +16,7 @@ import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Schema;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * A table as it was when it was looked up. Its producers go on working after the table is altered, and never write to a
@@ -115,11 +116,7 @@ public final class Table {
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, Level level) {
-        return session.nodes()
-                .call(
-                        ClientProtocol.STATUS,
-                        millis -> new StatusRequest(id(), producerId, sequence, null, millis).at(level),
-                        Nodes.Retry.ALWAYS);
+        return askStatus(millis -> new StatusRequest(id(), producerId, sequence, null, millis).at(level));
     }
 
     /** One of a producer's last 32 batches, to compare with one that is about to be skipped. */
@@ -132,11 +129,16 @@ public final class Table {
     }
 
     CompletableFuture<WriteStatus> status(String producerId, long sequence, Hold hold, Level level) {
+        return askStatus(millis -> hold.ask(id(), producerId, sequence, millis).at(level));
+    }
+
+    private CompletableFuture<WriteStatus> askStatus(IntFunction<StatusRequest> request) {
         return session.nodes()
-                .call(
-                        ClientProtocol.STATUS,
-                        millis -> hold.ask(id(), producerId, sequence, millis).at(level),
-                        Nodes.Retry.ALWAYS);
+                .call(ClientProtocol.STATUS, request, Nodes.Retry.ALWAYS)
+                .exceptionally(failure -> {
+                    throw WriteStatus.failure(TidewaterException.from(failure).problem())
+                            .toException();
+                });
     }
 
     public Watermarks watermarks() {

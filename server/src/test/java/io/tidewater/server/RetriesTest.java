@@ -10,6 +10,8 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.StatusRequest;
 import java.io.IOException;
@@ -115,6 +117,26 @@ class RetriesTest {
         try (TidewaterClient client = cluster.client().build()) {
             assertThat(client.table("t").status("p", 1, Level.DURABLE).join().level())
                     .isEqualTo(Level.DURABLE);
+        }
+    }
+
+    @Test
+    void aStatusCallThatFailsNeverSaysNotWritten(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        write("producer=p&sequence=0", BATCH);
+        int implausible = Integer.MAX_VALUE - 1;
+        Map<String, ?> call = Map.of("producer", "p", "sequence", 0, "generation", implausible);
+
+        JsonNode refusal =
+                settled(() -> cluster.post(0, "/v1/tables/t/status", call)).error(400, "INVALID_REQUEST");
+
+        assertThat(refusal.get("outcome").asText()).isEqualTo("unknown");
+        try (TidewaterClient client = cluster.client().build()) {
+            assertThatThrownBy(client.table("t").status("p", 0, implausible)::join)
+                    .extracting(failure ->
+                            TidewaterException.from(failure).problem().outcome())
+                    .isEqualTo(Outcome.UNKNOWN);
         }
     }
 

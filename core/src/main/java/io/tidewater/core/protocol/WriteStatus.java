@@ -1,6 +1,8 @@
 package io.tidewater.core.protocol;
 
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ public record WriteStatus(
         long incarnation,
         boolean held,
         @Nullable String bookmark) {
+    /** A status call that fails has written nothing itself, but its caller would take {@code NOT_WRITTEN} for the batch's outcome. */
+    public static Problem failure(Problem cause) {
+        return cause.outcome() == Outcome.NOT_WRITTEN ? cause.withOutcome(Outcome.UNKNOWN) : cause;
+    }
+
     public WriteStatus withLevel(Level reached) {
         return new WriteStatus(written, reached, token, nextSequence, generation, incarnation, held, bookmark);
     }

@@ -31,7 +31,8 @@ record NamedIncarnation(long number, boolean isOver, boolean isForeign) {
         boolean mayBeAncestors = number < present
                 && (tag == 0
                         || history.ancestors().stream()
-                                .anyMatch(ancestor -> ancestor.id() == Token.NO_HISTORY || tagOf(ancestor.id()) == tag));
+                                .anyMatch(
+                                        ancestor -> ancestor.id() == Token.NO_HISTORY || tagOf(ancestor.id()) == tag));
         return new NamedIncarnation(number, true, !mayBeAncestors);
     }
 

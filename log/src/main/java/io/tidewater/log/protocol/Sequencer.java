@@ -236,7 +236,8 @@ final class Sequencer {
     }
 
     private NamedIncarnation incarnation(long name) {
-        return NamedIncarnation.parse(name, local.wal().incarnation(), local.history().get());
+        return NamedIncarnation.parse(
+                name, local.wal().incarnation(), local.history().get());
     }
 
     private WriteStatus notWritten(StatusRequest request, Producer producer) {
@@ -250,7 +251,8 @@ final class Sequencer {
                 written,
                 producer.nextSequence(),
                 producer.generation(),
-                NamedIncarnation.nameOf(local.wal().incarnation(), local.history().get()),
+                NamedIncarnation.nameOf(
+                        local.wal().incarnation(), local.history().get()),
                 request.holder() != 0 && request.holder() == producer.holder(),
                 producer.bookmark().isEmpty() ? null : producer.bookmark());
     }

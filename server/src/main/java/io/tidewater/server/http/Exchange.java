@@ -89,6 +89,10 @@ public final class Exchange {
         return path;
     }
 
+    boolean isStatusCall() {
+        return isUnder("/v1/tables/") && uri.rawPath().matches(".*/status/*");
+    }
+
     /** It works on a malformed address too. */
     boolean isUnder(String pathPrefix) {
         return uri.rawPath().startsWith(pathPrefix);

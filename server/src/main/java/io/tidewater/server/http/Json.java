@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
 import java.util.Locale;
 
 /** The JSON shapes that several endpoints share. */
@@ -44,7 +45,8 @@ public final class Json {
                 .put("duplicate", ack.duplicate());
     }
 
-    static void sendError(Exchange exchange, Problem problem) {
+    static void sendError(Exchange exchange, Problem cause) {
+        Problem problem = exchange.isStatusCall() ? WriteStatus.failure(cause) : cause;
         int status = problem.code().httpStatus();
         send(exchange, status, exchange.isUnder(IcebergErrors.PATH) ? IcebergErrors.of(problem) : error(problem));
     }
