@@ -20,12 +20,22 @@ The sums need no language, but by themselves they would stop every file whose ID
 A change from BIGINT to DOUBLE, or a code without letters, is no sign.
 
 An option `--totals skip` was weighed. What it drops would depend on whether the table exists, so a second run could read a file otherwise. `--footer-rows N` says it outright, and also covers remarks below a table.
-Subtotals in the middle of a file are not noticed.
+
+**Narrowed, and subtotals.** A tester (a model) wrote 24 small files. The first rules stopped ordinary ones: a filling station called Total, a column of function names,
+powers of two (2,048 is within 0.1% of 2,047), and a month of alarms in which the last day's 3 followed three 1s. And they passed reports with subtotals, whose label is not unique and whose last row is not half the sum.
+
+- A label now needs support: it comes first in its row, or the row has a blank or a sum.
+- Whole numbers must add up exactly. An unlabelled row that begins with its own ID or time is no total.
+- Rows whose first value has a word for total are added up apart. If they come to one, two or three times the rest, and the file ends with one, the load stops.
+  Without that last condition it would stop statistics that list Total, Male and Female for each year.
+
+Still asked about: `pad,3` below three rows of 1, which cannot be told from a total in an unknown language. Still missed: totals above their rows.
 
 **Tests.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused` and `lastRowsOfNullsArePaddingAndSerialDatesAreNumbers`.
 
 ## Resaved files
 
 One CSV and one JSON Lines sample were rewritten in 124 ways, as spreadsheets and people save them, and read into a new table; the CSV ones also into an existing one. No value was changed.
-Full-width digits and the negatives `(17.75)` and `17.75-` were refused by a numeric column, and made a new one TEXT. They are now numbers. For a new column the negatives need a fraction, because `(1)` and `2-` are also footnotes and grades.
+Full-width digits and the negatives `(17.75)` and `17.75-` were refused by a numeric column, and made a new one TEXT. They are now numbers. A new column needs a fraction somewhere, because `(1)` and `2-` are also footnotes and grades.
+It needs a plain number too: at first a column of standard errors, `(0.05)`, silently became negative. Judging each field alone had also left a column of accounts TEXT for one `(2)`.
 Left as they were: a cell such as `#DIV/0!` makes a new column TEXT, and `""` is the empty text even where the writer quotes everything.

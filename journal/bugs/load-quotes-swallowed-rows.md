@@ -10,7 +10,9 @@ so `load` wrote 2 rows of 1,001 and said nothing.
 | Ask if the lines have the header's width | Right for tabs and bars. With commas it stops `1,"Elm St¶Leeds, UK"` |
 | **The same, but with commas and semicolons a number or time must line up too** | Chosen, with `--quotes` for the answer |
 
-In a file of one column any line could be a row, so the load names those lines and goes on. A comma-separated file of nothing but text, whose writer
-does not quote, is still read by the standard.
+In a file of one column any line could be a row, so the load names those lines and goes on.
+
+That rule still stopped `1,"Flat 4¶12, Rue Haute"`, and missed files of nothing but text. Prose has a space after its commas, so such a line is no row, unless the whole file is spaced.
+Where the first line has no number to line up, three lines of the header's width are enough. Quotes that join just two lines of such a file are read by the standard.
 
 **Test.** `FaithfulLoadTest.csvThatCouldLoseSomethingIsRefused`.

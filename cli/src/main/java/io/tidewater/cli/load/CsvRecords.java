@@ -145,7 +145,7 @@ final class CsvRecords implements Records {
         if (options.quotesEnclose() != null || !StrayQuotes.spansLines(line)) {
             return;
         }
-        StrayQuotes.refuse(line, layout.delimiter());
+        StrayQuotes.refuse(line, layout.delimiter(), spaced);
         if (names.size() == 1) {
             // Any line could be a row here, so they are named.
             LongStream.range(1, StrayQuotes.linesOf(line, layout.delimiter()).size())

@@ -22,6 +22,17 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
     private static final Lookalike PART_NUMBER = code("\\d+[eE]\\d+", ".*[.,]\\d.*|.*[eE][-+]\\d+");
     private static final Lookalike DIALLING_CODE = code("\\+\\d+", ".*[.,]\\d.*|[-\u2212]\\d.*");
 
+    /** Footnotes and grades, such as {@code (1)} and {@code 2-}, have no fractions. */
+    private static final Lookalike FOOTNOTE =
+            new Lookalike(Spellings::isAccountingNegative, whole(".*[.,]\\d.*"), Set.of(), "could be a code");
+
+    /** Standard errors are in brackets too, and open ranges end with a dash. Accounts have plain numbers as well. */
+    private static final Lookalike ACCOUNTING = new Lookalike(
+            Spellings::isAccountingNegative,
+            field -> !Spellings.isAccountingNegative(field),
+            Set.of(),
+            "could be a code");
+
     private static final Lookalike TIME_RANGE = new Lookalike(
             whole("(?i).* \\d?\\d:\\d\\d[ \u202F]?([AP]M)? ?-\\d\\d(:\\d\\d)?"),
             whole(".*(Z|\\+[\\d:]+|:\\d\\d:\\d\\d(\\.\\d+)? ?-[\\d:]+)"),
@@ -35,7 +46,7 @@ record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Conventi
     static List<Lookalike> of(ColumnType type, boolean guessing) {
         return switch (type.kind()) {
             case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL ->
-                guessing ? List.of(DIGIT_GROUPS, PART_NUMBER, DIALLING_CODE) : List.of(ADDRESS);
+                guessing ? List.of(DIGIT_GROUPS, PART_NUMBER, DIALLING_CODE, FOOTNOTE, ACCOUNTING) : List.of(ADDRESS);
             case TIMESTAMP, TIMESTAMPTZ -> List.of(TIME_RANGE);
             case BOOLEAN -> guessing ? List.of(COUNTRY) : List.of();
             case DATE, TEXT, BLOB, UUID -> List.of();

@@ -25,8 +25,12 @@ final class StrayQuotes {
                 .anyMatch(field -> field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0);
     }
 
-    /** Fails if the record's first line and at least half of its others would be rows by themselves. */
-    static void refuse(CsvLine record, char delimiter) throws IOException {
+    /**
+     * Fails if the record's first line and at least half of its others would be rows by themselves.
+     *
+     * @param spaced whether the file has a space after every delimiter
+     */
+    static void refuse(CsvLine record, char delimiter, boolean spaced) throws IOException {
         List<String> lines = linesOf(record, delimiter);
         List<List<String>> rows = lines.stream()
                 .filter(line -> !line.isBlank())
@@ -35,9 +39,15 @@ final class StrayQuotes {
         if (record.size() < 2 || rows.size() < 2 || rows.getFirst().size() != record.size()) {
             return;
         }
+        List<String> first = rows.getFirst();
+        // Prose has commas and semicolons too, but with a space after them, and seldom just as many in line after line.
+        boolean couldBeProse = delimiter == ',' || delimiter == ';';
+        boolean isWidthEnough = !spaced && rows.size() > 2 && first.stream().noneMatch(CsvLayout::isValue);
         long alike = rows.stream()
                 .skip(1)
-                .filter(row -> areAlike(rows.getFirst(), row, delimiter))
+                .filter(row -> row.size() == first.size())
+                .filter(row ->
+                        !couldBeProse || ((spaced || !isSpaced(row)) && (isWidthEnough || valuesLineUp(first, row))))
                 .count();
         if (2 * alike >= rows.size() - 1) {
             throw new IOException(
@@ -46,12 +56,12 @@ final class StrayQuotes {
         }
     }
 
-    /** Prose has commas and semicolons, so there a number or a time must line up too. */
-    private static boolean areAlike(List<String> first, List<String> other, char delimiter) {
-        return other.size() == first.size()
-                && ((delimiter != ',' && delimiter != ';')
-                        || IntStream.range(0, first.size())
-                                .anyMatch(index ->
-                                        CsvLayout.isValue(first.get(index)) && CsvLayout.isValue(other.get(index))));
+    private static boolean isSpaced(List<String> row) {
+        return row.stream().skip(1).allMatch(field -> field.startsWith(" "));
+    }
+
+    private static boolean valuesLineUp(List<String> first, List<String> other) {
+        return IntStream.range(0, first.size())
+                .anyMatch(index -> CsvLayout.isValue(first.get(index)) && CsvLayout.isValue(other.get(index)));
     }
 }

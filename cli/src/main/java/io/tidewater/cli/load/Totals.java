@@ -3,22 +3,28 @@ package io.tidewater.cli.load;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Notices a spreadsheet's row of totals, which would double every sum. It sees each row of a file, or of one chunk. */
+/** Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk. */
 final class Totals {
     private static final String WORDS =
             "(grand |sub-?)?tota(ls?|le|lt|al)|sum|summe|suma|soma|somme|gesamt(summe)?|razem|итого|всего|[合总總][计計]";
     private static final Pattern LABEL = Pattern.compile("(?iU)\\W*(" + WORDS + ")\\W*");
     private static final Pattern WITHIN_LABEL = Pattern.compile("(?iU)\\b(" + WORDS + ")\\b");
     private static final int MAX_LABEL_CHARS = 20;
+    private static final int MAX_HEAD_CHARS = 60;
 
     /** An average or a remark may follow the totals. */
     private static final int MAX_FOOTER_ROWS = 3;
+
+    /** Subtotals of one or two levels, and a grand total, each add up to the other rows once. */
+    private static final int MAX_LEVELS = 3;
 
     /** A spreadsheet adds up more digits than it shows. */
     private static final double TOLERANCE = 1e-3;
@@ -30,17 +36,21 @@ final class Totals {
         /** By convention. NaN once a field is no number under it. */
         final double[] sums = new double[CONVENTIONS.size()];
 
+        /** The same, of the rows that are {@link Totals#isHeaded headed} as totals. */
+        final double[] headedSums = new double[CONVENTIONS.size()];
+
         long values;
         long addends;
         long labels;
 
-        void add(String field) {
+        void add(String field, boolean isHeaded) {
             values++;
             boolean isAddend = false;
             for (int index = 0; index < sums.length; index++) {
                 if (!Double.isNaN(sums[index])) {
                     double number = numberOf(field, CONVENTIONS.get(index));
                     sums[index] += number;
+                    headedSums[index] += isHeaded ? number : 0;
                     isAddend |= number != 0;
                 }
             }
@@ -54,6 +64,7 @@ final class Totals {
             labels += later.labels;
             for (int index = 0; index < sums.length; index++) {
                 sums[index] += later.sums[index];
+                headedSums[index] += later.headedSums[index];
             }
         }
 
@@ -66,13 +77,28 @@ final class Totals {
             return false;
         }
 
-        /** Whether one of its fields is the sum of at least so many others. */
-        boolean isSum(String field, int leastAddends) {
-            return addends > leastAddends
+        /** Whether the first of its last fields is the sum of those above, which are at least so many. */
+        boolean isSum(List<String> lastFields, int leastAddends) {
+            return addends >= leastAddends + lastFields.size()
                     && IntStream.range(0, sums.length).anyMatch(index -> {
-                        double number = numberOf(field, CONVENTIONS.get(index));
-                        return Math.abs(sums[index] - 2 * number) < TOLERANCE * Math.abs(number);
+                        double[] numbers = lastFields.stream()
+                                .mapToDouble(field -> numberOf(field, CONVENTIONS.get(index)))
+                                .toArray();
+                        return agree(sums[index] - Arrays.stream(numbers).sum(), numbers[0]);
                     });
+        }
+
+        /** Whether the headed rows count the others once more, or several times. */
+        boolean hasSubtotals() {
+            return IntStream.range(0, sums.length)
+                    .anyMatch(index -> IntStream.rangeClosed(1, MAX_LEVELS)
+                            .anyMatch(levels -> agree(levels * (sums[index] - headedSums[index]), headedSums[index])));
+        }
+
+        private static boolean agree(double sum, double shown) {
+            double error = Math.abs(sum - shown);
+            return error < TOLERANCE * Math.abs(shown)
+                    && (error == 0 || sum != Math.rint(sum) || shown != Math.rint(shown));
         }
     }
 
@@ -81,6 +107,7 @@ final class Totals {
     private final List<Tally> tallies;
     private final List<Row> lastRows = new ArrayList<>();
     private long rowCount;
+    private long headedRowCount;
 
     /** The columns before {@code firstColumn} are not the file's own. */
     Totals(List<String> names, int firstColumn) {
@@ -91,10 +118,12 @@ final class Totals {
 
     void see(List<Row> chunk) {
         for (Row row : chunk) {
+            boolean isHeaded = isHeaded(row);
+            headedRowCount += isHeaded ? 1 : 0;
             for (int column = firstColumn; column < names.size(); column++) {
                 String field = valueOf(row, column);
                 if (field != null) {
-                    tallies.get(column).add(field);
+                    tallies.get(column).add(field, isHeaded);
                 }
             }
         }
@@ -108,6 +137,7 @@ final class Totals {
             tallies.get(column).append(later.tallies.get(column));
         }
         rowCount += later.rowCount;
+        headedRowCount += later.headedRowCount;
         keepLast(later.lastRows);
     }
 
@@ -130,16 +160,20 @@ final class Totals {
         if (rowCount < 2) {
             return;
         }
-        for (int index = 0; index < lastRows.size(); index++) {
-            Row row = lastRows.get(index);
-            boolean hasNumber =
-                    columnsOf(row).anyMatch(column -> tallies.get(column).isNumeric());
-            int label = first(row, column -> tallies.get(column).labels == 1 && isLabel(textOf(row, column)));
-            if (hasNumber && label >= 0 && rowCount > lastRows.size() - index) {
-                throw question(row, label, "could head a row of totals", lastRows.size() - index);
+        Row last = lastRows.getLast();
+        int repeated = first(last, column -> tallies.get(column).hasSubtotals());
+        if (headedRowCount > 1 && isHeaded(last) && repeated >= 0) {
+            throw new IOException(
+                    "%s, column %s: '%s' ends %d rows of subtotals, which count the other rows again; remove them, or load them with --footer-rows 0"
+                            .formatted(last.place(), names.get(repeated), textOf(last, repeated), headedRowCount));
+        }
+        for (int count = (int) Math.min(lastRows.size(), rowCount - 1); count > 0; count--) {
+            List<Row> footer = lastRows.subList(lastRows.size() - count, lastRows.size());
+            int label = labelIn(footer);
+            if (label >= 0) {
+                throw question(footer.getFirst(), label, "could head a row of totals", count);
             }
         }
-        Row last = lastRows.getLast();
         int word = first(
                 last,
                 column -> tallies.get(column).values > 2
@@ -154,16 +188,64 @@ final class Totals {
         }
     }
 
-    /** The column that gives the row away, or -1. By itself, the 3 below 1 and 2 is too little. */
+    /** The column that calls the first of these last rows a total, or -1. Amid a full row that sums nothing, Total is a name. */
+    private int labelIn(List<Row> footer) {
+        Row row = footer.getFirst();
+        boolean standsOut = hasLoneBlank(row) || columnsOf(row).anyMatch(column -> isSum(footer, column, 2));
+        return numbersIn(row) == 0
+                ? -1
+                : first(
+                        row,
+                        column -> tallies.get(column).labels == 1
+                                && isLabel(textOf(row, column))
+                                && (standsOut || column == first(row, _ -> true)));
+    }
+
+    /** The column that gives the row away, or -1. By itself, the 3 below 1 and 2 is too little, and totals have no ID or time. */
     private int sumIn(Row row) {
-        boolean isSetApart = (valueOf(row, firstColumn) == null && tallies.get(firstColumn).values == rowCount - 1)
+        String head = valueOf(row, firstColumn);
+        boolean isSetApart = (head == null && tallies.get(firstColumn).values == rowCount - 1)
                 || columnsOf(row)
                         .anyMatch(column ->
                                 WITHIN_LABEL.matcher(textOf(row, column)).find());
-        IntPredicate isSum = column -> tallies.get(column).isSum(textOf(row, column), isSetApart ? 2 : 3);
-        long numbers =
-                columnsOf(row).filter(column -> tallies.get(column).isNumeric()).count();
-        return isSetApart || 2 * columnsOf(row).filter(isSum).count() > numbers ? first(row, isSum) : -1;
+        IntPredicate isSum = column -> isSum(List.of(row), column, isSetApart ? 2 : 3);
+        boolean hasKey = head != null && CsvLayout.isValue(head) && !isSum.test(firstColumn);
+        return isSetApart || (!hasKey && 2 * columnsOf(row).filter(isSum).count() > numbersIn(row))
+                ? first(row, isSum)
+                : -1;
+    }
+
+    /** Whether the first of these last rows has the sum of the rows above. */
+    private boolean isSum(List<Row> footer, int column, int leastAddends) {
+        List<String> fields = footer.stream()
+                .map(row -> valueOf(row, column))
+                .filter(Objects::nonNull)
+                .toList();
+        return tallies.get(column).isSum(fields, leastAddends);
+    }
+
+    /** Whether the row lacks a value that nearly all others have. */
+    private boolean hasLoneBlank(Row row) {
+        return IntStream.range(firstColumn, names.size())
+                .anyMatch(column -> valueOf(row, column) == null
+                        && tallies.get(column).values >= Math.max(1, rowCount - MAX_FOOTER_ROWS));
+    }
+
+    /** Whether its first value is like {@code Subtotal} or {@code North total}. */
+    private boolean isHeaded(Row row) {
+        for (int column = firstColumn; column < names.size(); column++) {
+            String field = valueOf(row, column);
+            if (field != null) {
+                return field.length() <= MAX_HEAD_CHARS
+                        && field.chars().anyMatch(Character::isLetter)
+                        && WITHIN_LABEL.matcher(field).find();
+            }
+        }
+        return false;
+    }
+
+    private long numbersIn(Row row) {
+        return columnsOf(row).filter(column -> tallies.get(column).isNumeric()).count();
     }
 
     /** Those in which the row has a value. */

@@ -340,9 +340,6 @@ final class Trial {
     }
 
     private boolean suitsGuess(String standard, String field, Records.Form form) {
-        if (standard.startsWith("-") && Spellings.isAccountingNegative(field) && standard.indexOf('.') < 0) {
-            return false;
-        }
         return switch (type.kind()) {
             case BOOLEAN -> form != Records.Form.STRING && field.strip().length() > 1;
             case BIGINT ->

@@ -84,6 +84,16 @@ class FaithfulLoadTest {
             v,w¶"(1,234.50)",17.75-¶２．５,1             |                  |             | -1234.5,-17.75¶2.5,1.0
             v,w¶(3),4-                                   | v INT, w INT     |             | -3,-4
             note,grade¶(1),2-¶2,3                        |                  |             | (1),2-¶2,3
+            v¶(17.75)¶3.5¶(2)                            |                  |             | -17.75¶3.5¶-2.0
+            error,version¶(0.05),1.2-¶(0.10),2.0-        |                  |             | (0.05),1.2-¶(0.10),2.0-
+            v¶1¶2¶4¶8¶16¶32¶64¶128¶256¶512¶1024          |                  |             | 1¶2¶4¶8¶16¶32¶64¶128¶256¶512¶1024
+            at,v¶08:00,1¶09:00,1¶10:00,1¶11:00,3         |                  |             | 08:00,1¶09:00,1¶10:00,1¶11:00,3
+            n,shop,v¶7,Shell,40¶8,Total,38¶9,BP,41       |                  |             | 7,Shell,40¶8,Total,38¶9,BP,41
+            n,fn¶1,min¶2,max¶3,avg¶4,sum                 |                  |             | 1,min¶2,max¶3,avg¶4,sum
+            a,b¶x,1¶Total,1¶y,4¶Total,4                  |                  | footer0     | x,1¶Total,1¶y,4¶Total,4
+            n,s¶1,"Flat 4¶12, Rue Haute"                 |                  |             | `1,Flat 4↵12, Rue Haute`
+            s,t¶Bo,"Elm St¶Leeds,UK"                     |                  |             | `Bo,Elm St↵Leeds,UK`
+            s,t¶Bo,"Hi¶well, yes¶no, sir"                |                  |             | `Bo,Hi↵well, yes↵no, sir`
             v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
             """)
     void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
@@ -131,6 +141,13 @@ class FaithfulLoadTest {
             s\tt¶"hum\ta¶5"\tb¶x\ty        |                     | lines 2 to 3 could be one row
             n,s¶1,"hum¶2,5"¶4,x            | n INT, s TEXT       | lines 2 to 3 could be one row
             n\ts¶1\tx¶2\t"a" b             |                     | --quotes literal
+            a,b¶x,1¶y,2¶Total,3¶z,4¶Total,4 |                    | line 6, column b: '4' ends 2 rows of subtotals
+            a,b¶x,1¶y,2¶East Total,3¶z,4¶West Total,4¶Grand Total,7 | | line 7, column b: '7' ends 3 rows of subtotals
+            n,a,b¶1,x,2¶2,y,4¶7,Total,6¶8,Mean,3 |               | --footer-rows 2
+            n,a,b¶1,x,2¶2,y,4¶,Total,99    |                     | --footer-rows 1
+            v¶10¶20¶30¶60                  |                     | line 5, column v: '60' is the sum
+            s,t¶x,"hum¶y,ok¶z,5"¶v,u       |                     | lines 2 to 4 could be one row
+            n, s¶1, "hum¶2, 5"¶4, x        |                     | lines 2 to 3 could be one row
             v¶1e-60                        | v REAL              | line 2, column v
             """)
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
