@@ -12,3 +12,6 @@
 | Merging nodes' p99 | Sending buckets gives the true p99, at 25 times the bytes. Taking the worst node's is an upper bound | The worst node's, and the title says so. One slow node then shows, which a cluster-wide p99 can hide at 300 nodes |
 
 Steps are aligned by age and not by time, so no clocks are compared. A node that restarts loses its hour, and one that was paused has its older steps shifted by the pause.
+
+**A lag of nothing, in the worst outage.** With two of three nodes paused and a row waiting, the third reported a lag of 0 for every stage: its leases had run out, and the greatest lag
+of no partitions was 0. It now reports NaN, and the console a gap, if it can prove none of its leaderships. NaN for any one missing partition would hide a real lag at every change of leader.

@@ -310,6 +310,20 @@ def test_a_new_token_never_shows_the_old_one_s_progress(browser, client, table):
     assert not text_of(browser, "token-progress")
 
 
+def test_a_node_that_cannot_prove_its_leads_does_not_claim_that_nothing_lags(browser, cluster, client, table):
+    def lag_is_unknown(_) -> bool:
+        metrics = urllib3.request("GET", f"{cluster.urls[0]}/metrics").data
+        return b'tidewater_stage_lag_seconds{stage="durable"} NaN' in metrics
+
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    client.producer(table).write([{"id": 1}])
+    WebDriverWait(browser, 30).until_not(lag_is_unknown)
+    with frozen(cluster, "n2", "n3"):
+        WebDriverWait(browser, 30).until(lag_is_unknown)
+    WebDriverWait(browser, 60).until_not(lag_is_unknown)
+    wait_for_text(browser, "summary", "3 of 3 nodes up")
+
+
 def test_ample_headroom_does_not_claim_that_nothing_fills(browser):
     shown = browser.execute_script(
         """return import("/console/nodes.js").then(({ showNodes }) => {
@@ -355,6 +369,23 @@ def test_a_repeated_row_keeps_the_lines_of_its_groups(browser):
     )
 
     assert legend(browser) == ["wh, feeder 0", "volts, feeder 0", "wh, feeder 1", "volts, feeder 1"]
+
+
+@pytest.mark.parametrize(
+    ("values", "rows", "lines"),
+    [
+        ("j AS meter, 10 * i + j AS wh", "j = 0 OR i < 4", ["wh, meter 0", "wh, meter 1"]),
+        ("i + 100 * j AS wh, 230 + i AS volts", "true", ["wh", "volts"]),
+    ],
+)
+def test_a_number_names_lines_if_it_recurs_however_many_times_repeat(browser, values, rows, lines):
+    chart_labels(
+        browser,
+        f"""SELECT TIMESTAMP '2027-01-05' + i * INTERVAL 1 MINUTE AS ts, {values}
+        FROM range(20) AS t(i), range(2) AS u(j) WHERE {rows} ORDER BY ALL""",
+    )
+
+    assert legend(browser) == lines
 
 
 def test_a_chart_draws_every_row_or_says_how_many_it_lacks(browser):

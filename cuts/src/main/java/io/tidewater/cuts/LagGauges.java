@@ -5,9 +5,9 @@ import io.tidewater.spi.node.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,12 @@ public final class LagGauges {
                         nameOf(kind),
                         "How long the oldest row that this node leads has waited for a stage of this kind",
                         () -> secondsOf(kind)));
-        node.background().repeat("Measuring lag", executor, PERIOD_MILLIS, () -> measure(cluster, figures, executor));
+        node.background()
+                .repeat(
+                        "Measuring lag",
+                        executor,
+                        PERIOD_MILLIS,
+                        () -> measure(node.nodeId(), cluster, figures, executor));
     }
 
     public static String nameOf(String kind) {
@@ -38,19 +43,29 @@ public final class LagGauges {
         return worst == null ? Double.NaN : worst.getOrDefault(kind, 0) / 1e3;
     }
 
-    private void measure(Cluster cluster, LeaderFigures figures, Executor executor) {
-        Map<String, Integer> worst = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] tables = cluster.state()
+    private void measure(String self, Cluster cluster, LeaderFigures figures, Executor executor) {
+        List<CompletableFuture<StageProtocol.Figures>> tables = cluster.state()
                 .liveTables()
-                .map(table -> figures.read(table.definition(), 0, executor)
-                        .thenAccept(read -> read.stages()
-                                .forEach(stage -> worst.merge(
-                                        stage.stage().name().split(":", 2)[0],
-                                        IntStream.of(stage.lagMillis()).max().orElse(0),
-                                        Math::max))))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(tables)
+                .filter(table -> table.assignments().stream().anyMatch(assignment -> self.equals(assignment.leader())))
+                .map(table -> figures.read(table.definition(), 0, executor))
+                .toList();
+        CompletableFuture.allOf(tables.toArray(CompletableFuture<?>[]::new))
                 .orTimeout(PERIOD_MILLIS / 2, TimeUnit.MILLISECONDS)
-                .whenComplete((_, failure) -> worstMillis = failure == null ? worst : null);
+                .whenComplete((_, failure) -> worstMillis = failure == null
+                        ? worstOf(tables.stream().map(CompletableFuture::join).toList())
+                        : null);
+    }
+
+    /** Null if this node can prove none of its leaderships, as when it is cut off. Its rows may then wait for any time. */
+    private static @Nullable Map<String, Integer> worstOf(List<StageProtocol.Figures> tables) {
+        if (!tables.isEmpty() && tables.stream().allMatch(table -> table.partitions().length == 0)) {
+            return null;
+        }
+        return tables.stream()
+                .flatMap(table -> table.stages().stream())
+                .collect(Collectors.toMap(
+                        stage -> stage.stage().name().split(":", 2)[0],
+                        stage -> IntStream.of(stage.lagMillis()).max().orElse(0),
+                        Math::max));
     }
 }

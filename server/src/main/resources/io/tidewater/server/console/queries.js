@@ -38,6 +38,10 @@ export async function refreshQueries() {
   byId("queries").replaceChildren(
     rows.length
       ? table(["", "state", "took", "node", "caller", "longest wait, or error", "statement"], rows)
-      : element("p", "", "None is running, and none has lately taken over 50 ms."),
+      : element(
+          "p",
+          "",
+          `None ${mayCancel ? "" : "that this key may see "}is running, or has lately taken over 50 ms.`,
+        ),
   );
 }

@@ -30,7 +30,7 @@ function withHoles(places) {
 
 /**
  * How many columns tell the lines apart, counting the first. Columns without numbers do so wherever rows share a place. One with
- * numbers may hold readings, of which a few were sent twice, so it does only if it takes over a third of the rows to lines of their own.
+ * numbers may hold readings that were sent twice, so it does only if it parts at least as many rows as it makes lines.
  */
 function keyWidth(columns, rows) {
   const surplus = (width) => rows.length - new Set(rows.map((row) => textOf(row.slice(0, width)))).size;
@@ -38,7 +38,8 @@ function keyWidth(columns, rows) {
   let width = 1;
   for (let wider = 2; wider <= numeric.at(-1) && surplus(width) > 0; wider++) {
     const takesNumbers = numeric.some((column) => column >= width && column < wider);
-    if (surplus(width) - surplus(wider) > (takesNumbers ? rows.length / 3 : 0)) {
+    const lineCount = new Set(rows.map((row) => textOf(row.slice(1, wider)))).size;
+    if (surplus(width) - surplus(wider) >= (takesNumbers ? lineCount : 1)) {
       width = wider;
     }
   }
