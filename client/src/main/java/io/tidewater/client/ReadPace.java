@@ -29,9 +29,11 @@ final class ReadPace {
 
     /**
      * A mirror's answer costs a node little more than a refusal, so only the client can shed a flood of those. It does once its open
-     * reads and the last second's refusals have come to this many for a second.
+     * reads and the last second's refusals have come to this many for longer than a burst, or the backlog of its own pause, does.
      */
     static final int MAX_LOAD = 1 << 15;
+
+    private static final long FLOOD_NANOS = SECONDS.toNanos(2);
 
     private static final int MAX_DOUBLINGS = 3;
 
@@ -76,9 +78,9 @@ final class ReadPace {
         if (openReads + recentRefusals < MAX_LOAD) {
             return true;
         }
-        firstFullNanos = nowNanos - lastFullNanos >= WINDOW_NANOS ? nowNanos : firstFullNanos;
+        firstFullNanos = nowNanos - lastFullNanos >= WINDOW_NANOS / 2 ? nowNanos : firstFullNanos;
         lastFullNanos = nowNanos;
-        return nowNanos - firstFullNanos < WINDOW_NANOS;
+        return nowNanos - firstFullNanos < FLOOD_NANOS;
     }
 
     /** Counts some reads, and says over how many nodes to spread them and the others that are open. */

@@ -64,16 +64,17 @@ class ReadPaceTest {
 
     @Test
     void aBurstOfAnySizeIsSentButAFloodIsRefusedHere() {
-        assertThat(pace.admits(1_000_000, 0)).isTrue();
-        assertThat(pace.admits(1_000_000, 900 * MILLI)).isTrue();
-        assertThat(pace.admits(ReadPace.MAX_LOAD, 1_000 * MILLI)).isFalse();
-        assertThat(pace.admits(ReadPace.MAX_LOAD - 1, 1_000 * MILLI)).isTrue();
+        for (long millis = 0; millis < 2_000; millis += 100) {
+            assertThat(pace.admits(1_000_000, millis * MILLI)).isTrue();
+        }
+        assertThat(pace.admits(ReadPace.MAX_LOAD, 2_000 * MILLI)).isFalse();
+        assertThat(pace.admits(ReadPace.MAX_LOAD - 1, 2_000 * MILLI)).isTrue();
 
         for (int refusal = 0; refusal < ReadPace.MAX_LOAD; refusal++) {
-            pace.mayRetry(1_000 * MILLI);
+            pace.mayRetry(2_000 * MILLI);
         }
-        assertThat(pace.admits(0, 1_000 * MILLI)).isFalse();
-        assertThat(pace.admits(0, 1_100 * MILLI)).isTrue();
+        assertThat(pace.admits(0, 2_000 * MILLI)).isFalse();
+        assertThat(pace.admits(0, 2_100 * MILLI)).isTrue();
         assertThat(pace.admits(1_000_000, 3_000 * MILLI)).isTrue();
     }
 
