@@ -183,11 +183,14 @@ final class Admission {
     }
 
     private void remember(QueryRequest request, List<Long> tableIds, boolean isLong) {
+        String shape = shapeOf(request);
         // An INSERT's refusal must say what became of its rows, which only its own run does.
-        String shape = CommandParser.parse(request.sql()) instanceof Command.Select ? shapeOf(request) : null;
-        if (shape != null && (isLong || tableIds.isEmpty())) {
+        if (shape == null || !(CommandParser.parse(request.sql()) instanceof Command.Select)) {
+            return;
+        }
+        if (isLong || tableIds.isEmpty()) {
             shortShapes.invalidate(shape);
-        } else if (shape != null) {
+        } else {
             shortShapes.put(shape, tableIds);
         }
     }
