@@ -110,8 +110,6 @@ public final class ScanRoute implements Route<Job, StoredFile> {
         private final boolean isLookup;
         private final @Nullable RollupQuestion question;
 
-        private Set<String> spared = Set.of();
-
         // Reads that share a trip mostly want the same files.
         private List<DataFile> lastFiles = List.of();
         private @Nullable Map<String, List<StoredFile>> lastAssigned = Map.of();
@@ -137,12 +135,6 @@ public final class ScanRoute implements Route<Job, StoredFile> {
             return true;
         }
 
-        /** A rollup's kept results are on the node that usually reads the file. */
-        @Override
-        public void spare(String node) {
-            spared = isLookup ? Set.of(node) : Set.of();
-        }
-
         @Override
         public @Nullable Map<String, List<StoredFile>> storedFor(Terms terms) {
             List<DataFile> files = version.filesAtHand(terms.filters(), MAX_FILES);
@@ -159,7 +151,7 @@ public final class ScanRoute implements Route<Job, StoredFile> {
         private @Nullable Map<String, List<StoredFile>> assign(List<DataFile> files) {
             Map<String, List<StoredFile>> assigned = new HashMap<>();
             List<FilePart> whole = files.stream().map(FilePart::whole).toList();
-            for (var share : ReadPlanner.assignFiles(whole, cluster.state().members(), spared, self)
+            for (var share : ReadPlanner.assignFiles(whole, cluster.state().members(), Set.of(), self)
                     .entrySet()) {
                 List<FilePart> parts = share.getValue();
                 if (parts.size() > MAX_FILES_OF_NODE

@@ -27,9 +27,6 @@ public interface Route<S, P> {
         /** Whether the general path could get the later rows from a leader's followers. */
         boolean hasStandIns();
 
-        /** Asks that another node read what this one would, if that is cheap. It comes before {@link #storedFor}. */
-        default void spare(String node) {}
-
         /** By node, what it must read of the rows up to the positions. */
         @Nullable
         Map<String, List<P>> storedFor(Terms terms);

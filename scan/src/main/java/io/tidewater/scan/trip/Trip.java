@@ -63,7 +63,6 @@ final class Trip<S, P> {
     }
 
     private final NodeContext node;
-    private final Consumer<String> onLastNode;
     private final EventExecutor loop;
     private final Errand<S, P> first;
     private final Route.Basis<P> basis;
@@ -84,8 +83,7 @@ final class Trip<S, P> {
     private @Nullable Future<?> alarm;
 
     /** It owns the basis, and declines the reads for which that will not do. */
-    Trip(NodeContext node, EventExecutor loop, Leaders leaders, Route.Basis<P> basis, List<Passenger<S, P>> reads, Consumer<String> onLastNode) {
-        this.onLastNode = onLastNode;
+    Trip(NodeContext node, EventExecutor loop, Leaders leaders, Route.Basis<P> basis, List<Passenger<S, P>> reads) {
         this.node = node;
         this.loop = loop;
         this.first = reads.getFirst().errand;
@@ -198,7 +196,6 @@ final class Trip<S, P> {
 
     private void arrive(String lastNode) {
         try {
-            onLastNode.accept(lastNode);
             Cut cut = first.open().withPositions(itinerary.positions());
             Token token = Token.of(List.of(cut));
             int read = 0;

@@ -31,9 +31,6 @@ public final class Trips {
 
     private static final int COMPANIES_AT_ONCE = 4;
 
-    /** So many share a trip only if they have been waiting for the trips before. */
-    private static final int CROWDED_READS = 16;
-
     /** The reads that wait for one table's trips may take this part of the node's memory. */
     private static final int MEMORY_DIVISOR = 128;
 
@@ -52,7 +49,6 @@ public final class Trips {
     // Owned by the loop.
     private final Map<Long, Departures<Passenger<?, ?>>> departures = new HashMap<>();
     private final Map<Long, Leaders> leaders = new HashMap<>();
-    private final Bottleneck bottleneck = new Bottleneck();
     private final TokenBucket detours;
     private final TokenBucket misses;
     private boolean expiring;
@@ -152,12 +148,7 @@ public final class Trips {
             basis = table == null ? null : first.errand.route().basisFor(first.errand);
             if (table != null && basis != null) {
                 trips.increment();
-                boolean isCrowded = reads.size() >= CROWDED_READS;
-                String slowest = isCrowded ? bottleneck.node() : null;
-                if (slowest != null) {
-                    basis.spare(slowest);
-                }
-                return new Trip<>(node, loop, leadersOf(table), basis, (List<Passenger<S, P>>) (List<?>) reads, isCrowded ? bottleneck::noteLast : _ -> {}).start();
+                return new Trip<>(node, loop, leadersOf(table), basis, (List<Passenger<S, P>>) (List<?>) reads).start();
             }
         } catch (RuntimeException e) {
             LOG.warn("A trip could not start, so its reads take the general path", e);
