@@ -30,3 +30,73 @@ changes at once.
 
 **So the overload is bounded, and not cured.** That load is beyond those cores, and the writes fell behind with the reads: the log's threads had 0.15 of the two cores. Half of the trips were wasted, probably on
 lapsed leases, and their reads then cost the general path too. Refusing reads does not give the log its CPU while those that are admitted have as much right to it. Nothing here has yet been measured on a large cluster.
+
+## The second attempt: admission before work, and no dearer path in trouble
+
+**Problem.** On three nodes of two cores, one planned restart at half the peak took prompt lookups from 7,424 a second to between 12 and 3,385, for the 80 s until the load paused. Twelve scans took the lookups' p99 from 18 ms to 3.4 s.
+The load was 100,000 rows a second, a dashboard, and an open-loop flood of lookups that are too many for a mirror. Every figure is from a single run without real-time priority, on eight cores of a machine whose other cores were busy.
+The peak itself moves by a factor of two within a run, as the files grow and merge.
+
+### The causes
+
+The guess was that trouble moves reads to the general path. That was true for ten seconds, and was one of five causes.
+
+| Cause | How we knew |
+|---|---|
+| Declined trips flooded the general path | 7,283 declines a second, in the second ten seconds after the restart. A minute later there were none, and the cluster was still down |
+| Retries tripled the load | 21,000 to 30,000 refusals a second, for 7,426 reads |
+| The restarted node stayed cold | It was saturated for all 80 s. Its compiler has one thread's share among all that are busy |
+| The client's map of open calls took quadratic time | 85% of a flooding client's samples were in `IntObjectHashMap.removeAt`. Consecutive IDs form one run under linear probing. Nobody had guessed this |
+| When a node stops, the second copies of its newest files are missing | 113 declines a second on each other node, and each made up to 63 more reads skip trips |
+
+For the scans we read the cause from the code: any start time made a query short, and a lookup that met nine pages counted as a long task and waited for the scans' memory, on one of the four threads of all lookups.
+
+### Each step
+
+The builds were cumulative, so a row's gain is its own only where the others do not touch that scene.
+
+| Step | Outcome |
+|---|---|
+| Retry budget, `ReadQueue`, and busy reads wait out a late node | No lasting collapse: normal 28 s after the restart. But about 60,000 reads failed. At 45,000 a second, 5,600 were prompt, with the nodes a fifth idle |
+| Twice the trips while full ones wait | 10,400 prompt at 45,000. The step test's peak was 18,600, against 14,900 before |
+| Trips fetch missing files, and misses are not multiplied | Declines at the stop fell from 113 a second to none, and no read failed in that restart |
+| A chained map of calls | Before it, a one-core client at 45,000 a second got no answer at all in two runs of four. After it, in none of two |
+| The client sheds a flood of mirrored reads | Before it, nothing was prompt at 188,000 view reads a second on one-core nodes, or afterwards, and the client's heap filled. After it, 181,000 of 300,000 were, on two-core nodes |
+
+| Scene, with all steps | Before | After |
+|---|---|---|
+| Lookups at three times the peak, one-core nodes | Not run again; reported as none prompt | 6,655 prompt of a peak of 5,488, write p99 31 ms. An earlier build: 5,050 of 7,380, and 49 ms |
+| The same on two-core nodes, just after a restart, from a client that had one core | | 8,900 of 19,300, and 9,200 of 14,900. Write p99 41 and 64 ms |
+| Lookups that DuckDB finishes | | 409 of 405, and write p99 112 ms. Half the places are now used in an overload, which was not measured |
+| Searches; aggregates that share nothing | | 17,300 of 14,200; 159 of 151 |
+| View reads | | Write p99 48 ms. On cold one-core nodes it was 196 ms |
+| Twelve scans without a start time: lookup p99; write p99 | 137 ms; 87 ms | 81 ms; 61 ms, with a build running on the same cores |
+| With a start time | 3,355 ms; 118 ms | 23 ms; 22 ms |
+| Cores in use during those scans, of 7; scans finished in 25 s | 6.9; 68 and 48 | 5.5 to 5.9; 52 and 39 |
+| A planned restart at half the peak | Down until the load paused | No failure in one run, at 7,400 a second. In two others a third to a half of the reads failed for 20 to 30 s |
+| `kill -9` and return | | No failure, and p99 under 100 ms after 3 s. It was 200 ms again while the node took its duties back |
+
+**The restart's target is missed.** Every trip needs the restarted node, which for half a minute serves about 5,000 lookups a second. No queue hides that. The node must be warm before it takes duties.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| CoDel as it is: shed whenever the least wait stays over a target | Reasoned only. It refuses the backlog of a failover, and any closed-loop crowd, whose queue always stands |
+| **Shed when the queue has stood and grown for 3 s** | Chosen. The price is those 3 s, in which refusals take over a second |
+| Forget a queue as soon as it is empty | Built, and wrong. A 200 ms pause of the client ended the shedding, and half the refusals took over a second |
+| Newest first while shedding, too | A unit test showed reads left behind for over a second. A shed queue is short, and is served in order |
+| Give a share of a busy node's reads to the general path | Reasoned only. A hundred a second cost a cold node its cores, and do not move the p99 |
+| Read the slowest node's files from their second copies | Built ("Try reading the slowest node's files from their second copies"). The writer of a large merged file had 0.48 cores of reads where the others had 0.1. It evened that, but the peak was 14,900 against 19,300, and after a restart 5,000 were prompt either way |
+| Refuse mirrored reads only on the node | Reasoned only. A refusal costs about half an answer, and the queue stands in the sockets. Other clients than Java's wait for each answer |
+| The client sheds after 1 s | It refused half of 137,000 a second while the nodes were half idle, probably after its own collector's pauses. It waits 2 s now |
+| `nice` for the node's own threads | Reasoned only. A thread passes its niceness on, and pools and the carriers of virtual threads grow from whoever calls them. So only the SQL process has low threads |
+| `nice` for seals and merges | Not built. A lookup's cost grows with the files, so starving merges would feed an overload. Their floor is an ordinary thread's share |
+| `SCHED_IDLE` for long queries | Reasoned only. One that holds a lock of DuckDB's, or is cancelled, must still get to run |
+
+### Left
+
+- Callers of one statement share its line of trips, so under a flood 40% of a quiet dashboard's lookups of that shape failed.
+- A saturated node can stay cold without a restart: one served half of 9,000 a second for 24 s, with the others idle. Fewer reading threads might leave its compiler more.
+- The gains of `nice`, of the room for short tasks and of the bytes rule were not measured apart.
+- Clients of 0.4.0 keep their quadratic map and unlimited retries, and were not run against these nodes.
