@@ -57,10 +57,10 @@ The builds were cumulative, so a row's gain is its own only where the others do 
 
 | Step | Outcome |
 |---|---|
-| Retry budget, `ReadQueue`, and busy reads wait out a late node | No lasting collapse: normal 28 s after the restart. But about 60,000 reads failed. At 45,000 a second, 5,600 were prompt, with the nodes a fifth idle |
+| Retry budget, `ReadQueue`, and busy reads wait out a late node | No lasting collapse: normal 30 s after the restart. But about 53,000 reads failed. At 45,000 a second, 5,600 were prompt, with the nodes a fifth idle |
 | Twice the trips while full ones wait | 10,400 prompt at 45,000. The step test's peak was 18,600, against 14,900 before |
 | Trips fetch missing files, and misses are not multiplied | Declines at the stop fell from 113 a second to none, and no read failed in that restart |
-| A chained map of calls | Before it, a one-core client at 45,000 a second got no answer at all in two runs of four. After it, in none of two |
+| A chained map of calls | Before it, a one-core client at 45,000 a second got no prompt answer for many seconds in two runs of four. After it, in none of two |
 | The client sheds a flood of mirrored reads | Before it, nothing was prompt at 188,000 view reads a second on one-core nodes, or afterwards, and the client's heap filled. After it, 181,000 of 300,000 were, on two-core nodes |
 
 | Scene, with all steps | Before | After |
@@ -73,7 +73,8 @@ The builds were cumulative, so a row's gain is its own only where the others do 
 | Twelve scans without a start time: lookup p99; write p99 | 137 ms; 87 ms | 81 ms; 61 ms, with a build running on the same cores |
 | With a start time | 3,355 ms; 118 ms | 23 ms; 22 ms |
 | Cores in use during those scans, of 7; scans finished in 25 s | 6.9; 68 and 48 | 5.5 to 5.9; 52 and 39 |
-| A planned restart at half the peak | Down until the load paused | No failure in one run, at 7,400 a second. In two others a third to a half of the reads failed for 20 to 30 s |
+| Peak of mirrored lookups by `bench-reads`, two runs each in turn | 63,500 and 64,600 | 87,100 and 58,400 |
+| A planned restart at half the peak | Down until the load paused | No failure in one run, at 7,400 a second. In two others a third to a half of the reads failed for 10 to 30 s |
 | `kill -9` and return | | No failure, and p99 under 100 ms after 3 s. It was 200 ms again while the node took its duties back |
 
 **The restart's target is missed.** Every trip needs the restarted node, which for half a minute serves about 5,000 lookups a second. No queue hides that. The node must be warm before it takes duties.
@@ -87,7 +88,7 @@ The builds were cumulative, so a row's gain is its own only where the others do 
 | Forget a queue as soon as it is empty | Built, and wrong. A 200 ms pause of the client ended the shedding, and half the refusals took over a second |
 | Newest first while shedding, too | A unit test showed reads left behind for over a second. A shed queue is short, and is served in order |
 | Give a share of a busy node's reads to the general path | Reasoned only. A hundred a second cost a cold node its cores, and do not move the p99 |
-| Read the slowest node's files from their second copies | Built ("Try reading the slowest node's files from their second copies"). The writer of a large merged file had 0.48 cores of reads where the others had 0.1. It evened that, but the peak was 14,900 against 19,300, and after a restart 5,000 were prompt either way |
+| Read the slowest node's files from their second copies | Built ("Try reading the slowest node's files from their second copies"). The writer of a large merged file had 0.48 cores of reads where the others had 0.1. It evened the CPU somewhat, but the peak was 14,900 against 19,300, and after a restart 5,000 were prompt either way |
 | Refuse mirrored reads only on the node | Reasoned only. A refusal costs about half an answer, and the queue stands in the sockets. Other clients than Java's wait for each answer |
 | The client sheds after 1 s | It refused half of 137,000 a second while the nodes were half idle, probably after its own collector's pauses. It waits 2 s now |
 | `nice` for the node's own threads | Reasoned only. A thread passes its niceness on, and pools and the carriers of virtual threads grow from whoever calls them. So only the SQL process has low threads |
