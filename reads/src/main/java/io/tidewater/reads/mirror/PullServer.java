@@ -47,6 +47,7 @@ final class PullServer {
     // Owned by the loop.
 
     private final Bytes entries = new Bytes();
+    private final Extractor.Buffers buffers = new Extractor.Buffers();
     private final Cache<Division, Extracts> shared = Caches.ofCount(64);
     private final Extracts.Budget sharedBudget;
 
@@ -153,7 +154,11 @@ final class PullServer {
 
     private PositionRanges extract(Topic topic, HotRows rows, long since) {
         entries.at = 0;
-        return new Extractor(topic.layout).addHot(rows, since, entries, STEP_BYTES);
+        try {
+            return new Extractor(topic.layout, buffers).addHot(rows, since, entries, STEP_BYTES);
+        } finally {
+            buffers.trim();
+        }
     }
 
     private Rounds.Answer readAlone(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {

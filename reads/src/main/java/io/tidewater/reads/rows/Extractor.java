@@ -14,6 +14,7 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.Steps;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.plan.Step;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,36 @@ public final class Extractor {
     private final Step.@Nullable Group grouping;
     private int[] rows = new int[0];
 
+    /** Decoded columns' arrays, which one extractor after another uses. One thread owns it. */
+    public static final class Buffers {
+        private static final long MAX_KEPT_BYTES = 2 << 20;
+
+        private final List<Values> columns = new ArrayList<>();
+
+        /** Call it after each use, since a long text or many layouts can leave much behind. */
+        public void trim() {
+            long bytes = 0;
+            for (Values column : columns) {
+                bytes += (Long.BYTES + 1L) * column.words.length + column.heap.array.length;
+            }
+            if (bytes > MAX_KEPT_BYTES) {
+                columns.clear();
+            }
+        }
+
+        private List<Values> take(int count) {
+            while (columns.size() < count) {
+                columns.add(new Values(true));
+            }
+            return List.copyOf(columns.subList(0, count));
+        }
+    }
+
     public Extractor(RowLayout layout) {
+        this(layout, new Buffers());
+    }
+
+    public Extractor(RowLayout layout, Buffers buffers) {
         this.layout = layout;
         this.subject = layout.subject();
         Rollup rollup = subject.rollup();
@@ -47,7 +77,7 @@ public final class Extractor {
                                 rollup.keys().stream().map(Rollup.Key::column),
                                 rollup.measures().stream().map(Rollup.Measure::column))
                         .toList();
-        values = inputs.stream().map(_ -> new Values(true)).toList();
+        values = buffers.take(inputs.size());
         grouping = rollup == null ? null : Merging.byPlace(rollup, inputs, function -> function);
     }
 

@@ -62,6 +62,26 @@ class ExtractorTest {
     }
 
     @Test
+    void sharedBuffersCarryNothingOverFromAnotherLayout() {
+        RowLayout reversed = new RowLayout(new Subject(1, 1, 0, null, List.of(NOTE, KEY), 1, -1, 0, 1));
+        BatchBuilder builder = new BatchBuilder(List.of(KEY, NOTE));
+        Pinned rows = new Pinned(
+                PositionRanges.of(0, 0, 3),
+                builder.addRow(1L, null).addRow(2L, "two").addRow(null, "none").build());
+        Extractor.Buffers buffers = new Extractor.Buffers();
+
+        for (RowLayout layout : List.of(LAYOUT, reversed, LAYOUT)) {
+            Bytes shared = new Bytes();
+            Bytes alone = new Bytes();
+            new Extractor(layout, buffers).addHot(rows, Subject.ALWAYS, shared, ANSWER_BYTES);
+            buffers.trim();
+            new Extractor(layout).addHot(rows, Subject.ALWAYS, alone, ANSWER_BYTES);
+            assertThat(shared.at).isPositive().isEqualTo(alone.at);
+            assertThat(shared.array).isEqualTo(alone.array);
+        }
+    }
+
+    @Test
     void aHugeRowIsLeftToTheGeneralPath() {
         ColumnBatch batch = new BatchBuilder(List.of(KEY, NOTE))
                 .addRow(1L, "x".repeat(3 << 20))
