@@ -36,5 +36,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket. Each read of a view may hold back 64 MiB of unsaved rows that no budget counts; 32 such readers ended no node | Reading |
 | Controller | After a voter's disk had been full for 10 s, that voter lacked committed changes for over 90 s, and `system.failures` said so. Its log was not kept, and five more runs did not repeat it | Seen once |
 | PostgreSQL | A cancel just before pgJDBC's own Sync may be lost | Reading |
+| Refusals | `system.queries` gives `TIMEOUT` at a deadline of 2 s or less while a node is paused. `follow` refuses a filter over `* EXCLUDE` of a view, and `CASE WHEN count(*) > 0`, which are harmless | Seen |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.

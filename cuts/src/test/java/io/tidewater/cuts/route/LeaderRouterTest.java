@@ -51,12 +51,12 @@ class LeaderRouterTest {
     private List<Integer> ask(CompletableFuture<ClusterState> refreshed) {
         AtomicBoolean hasAsked = new AtomicBoolean();
         Cluster cluster = (Cluster) Proxy.newProxyInstance(
-                Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, (_, method, _) -> {
+                Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, (_, method, arguments) -> {
                     if (method.getName().equals("refresh")) {
                         hasAsked.set(true);
                         return refreshed;
                     }
-                    return STATE;
+                    return method.getName().equals("explain") ? arguments[0] : STATE;
                 });
         return new LeaderRouter(cluster, timer)
                 .ask(
