@@ -70,9 +70,9 @@ The builds were cumulative, so a row's gain is its own only where the others do 
 | Lookups that DuckDB finishes | | 409 of 405, and write p99 112 ms. Half the places are now used in an overload, which was not measured |
 | Searches; aggregates that share nothing | | 17,300 of 14,200; 159 of 151 |
 | View reads | | Write p99 48 ms. On cold one-core nodes it was 196 ms |
-| Twelve scans without a start time: lookup p99; write p99 | 137 ms; 87 ms | 81 ms; 61 ms, with a build running on the same cores |
-| With a start time | 3,355 ms; 118 ms | 23 ms; 22 ms |
-| Cores in use during those scans, of 7; scans finished in 25 s | 6.9; 68 and 48 | 5.5 to 5.9; 52 and 39 |
+| Twelve scans without a start time: lookup p99; write p99 | 137 ms; 87 ms | 81 ms; 61 ms, with a build running on the same cores. In a second run **257 ms**; 92 ms, for no cause that we found |
+| With a start time | 3,355 ms; 118 ms | 23 ms; 22 ms. Then 64 ms; 48 ms |
+| Cores in use during those scans, of 7; scans finished in 25 s | 6.9; 68 and 48 | 5.5 to 5.9; 52 and 39. Then 6.7; 42 and 38 |
 | Peak of mirrored lookups by `bench-reads`, two runs each in turn | 63,500 and 64,600 | 87,100 and 58,400 |
 | A planned restart at half the peak | Down until the load paused | No failure in one run, at 7,400 a second. In two others a third to a half of the reads failed for 10 to 30 s |
 | `kill -9` and return | | No failure, and p99 under 100 ms after 3 s. It was 200 ms again while the node took its duties back |
