@@ -159,9 +159,9 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
 @pytest.mark.parametrize(
     ("value", "sql_type", "text"),
     [
-        (2.5, "DOUBLE", "2.5"),
+        (2.5, "DECIMAL(2,1)", "2.5"),
+        (2.5e-7, "DOUBLE", "2.5e-07"),
         (-0.0, "DOUBLE", "-0.0"),
-        (numpy.float64(0.1) + 0.2, "DOUBLE", "0.30000000000000004"),
         (decimal.Decimal("1.50"), "DECIMAL(3,2)", "1.50"),
         (decimal.Decimal("1.00005"), "DECIMAL(6,5)", "1.00005"),
         (datetime.date(2027, 1, 5), "DATE", "2027-01-05"),
@@ -170,7 +170,7 @@ def test_a_parameter_may_be_infinite_or_no_number(client, table):
         (numpy.datetime64("2027-01-05T10", "ns"), "TIMESTAMP", "2027-01-05 10:00:00"),
         (pandas.Timestamp("2027-01-05 10:00:00.000001001"), "TIMESTAMP", "2027-01-05 10:00:00.000001"),
         (pandas.Timestamp("2027-01-05 10:00+02:00"), "TIMESTAMP WITH TIME ZONE", "2027-01-05 08:00:00+00"),
-        (uuid.UUID(int=2), "UUID", str(uuid.UUID(int=2))),
+        (uuid.UUID(int=2), "VARCHAR", str(uuid.UUID(int=2))),
         (b"ab", "BLOB", "ab"),
     ],
 )
@@ -180,6 +180,16 @@ def test_a_parameter_has_the_type_of_its_class(client, value, sql_type, text):
     assert client.query(sql, [value, [None, value]]).to_dicts() == [
         {"one": sql_type, "text": text, "many": f"{sql_type}[]", "element": text}
     ]
+
+
+def test_a_float_or_a_uuid_means_what_it_prints_as(client, table):
+    client.query(f"CREATE TABLE {table} (price DECIMAL(18,2), rate DECIMAL(38,20), volts REAL, x DOUBLE, id TEXT)")
+    values = [1.005, 19.99, 230.1, numpy.float64(0.1) + 0.2, uuid.UUID(int=2)]
+    client.query(f"INSERT INTO {table} VALUES ($1, $2, $3, $4, $5), (0, 0, 0, 0, 'no UUID')", values)
+
+    found = client.query(f"FROM {table} WHERE volts = $1 AND x = $2", values[2:4]).to_dicts()
+    assert [(row["price"], row["rate"]) for row in found] == [(decimal.Decimal("1.01"), decimal.Decimal("19.99"))]
+    assert client.query(f"FROM {table} WHERE id = $1", values[4:]).to_dicts() == found
 
 
 def test_a_bytes_parameter_is_a_blob(client, table):

@@ -23,7 +23,7 @@ Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.Record
 
 _BYTES = (bytes, bytearray, memoryview)
 _FAMILIES = (bool, int, float, decimal.Decimal, str, datetime.date)
-_SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (uuid.UUID, "UUID"), (_BYTES, "BLOB"))
+_SQL_TYPES = ((datetime.date, "DATE"), (decimal.Decimal, "DECIMAL"), (_BYTES, "BLOB"))
 _MAX_MESSAGE = 300
 _WITHOUT_VIEWS = {"string_view": "large_string", "binary_view": "large_binary"}
 
@@ -63,7 +63,7 @@ def to_json(value: object) -> bytes:
 
 
 def to_parameter(values: Iterable[object]) -> str:
-    """The JSON of a statement's parameters. Only a string leaves its type to the node."""
+    """The JSON of a statement's parameters. A string or a UUID leaves its type to the node."""
     return (
         f"[{','.join(_list_parameter(value) if _is_list(value) else _with_type(*_typed(value)) for value in values)}]"
     )
@@ -95,8 +95,9 @@ def _typed(value: Any) -> tuple[str | None, str]:
     if isinstance(value, decimal.Decimal) and not value.is_finite():
         value = float(value)
     if isinstance(value, float) and math.isfinite(value):
+        # Its literal, since a DOUBLE would miss its equal in a REAL and put stray digits in a DECIMAL.
         text = float.__repr__(value)
-        return None, text if "e" in text else f"{text}e0"  # As in SQL, an exponent makes a DOUBLE.
+        return None, "-0e0" if text == "-0.0" else text
     if isinstance(value, datetime.datetime):
         return "TIMESTAMP" if value.utcoffset() is None else "TIMESTAMPTZ", f'"{_with_iso_offset(value).isoformat()}"'
     if isinstance(value, datetime.time) and value.tzinfo is None:

@@ -48,7 +48,7 @@ public final class Query {
     }
 
     /**
-     * The parameters are {@code $1}, {@code $2} and so on. Each has the SQL type of its class, and only a string takes the type that it
+     * The parameters are {@code $1}, {@code $2} and so on. Each has the SQL type of its class, but a string or a UUID takes the type that it
      * meets. A collection, or an array other than {@code byte[]}, is a list.
      */
     public static Query of(String sql, @Nullable Object... params) {
@@ -179,11 +179,11 @@ public final class Query {
         return switch (value) {
             case null -> null;
             case BigDecimal number -> QueryRequest.asDecimal(number);
-            case Boolean _, Number _, byte[] _, LocalDate _, LocalTime _, LocalDateTime _, Instant _, UUID _ -> value;
+            case Boolean _, Number _, byte[] _, LocalDate _, LocalTime _, LocalDateTime _, Instant _ -> value;
             case String text -> whole(text);
             case OffsetDateTime time -> time.toInstant();
             case ZonedDateTime time -> time.toInstant();
-            case Temporal _ -> value.toString();
+            case Temporal _, UUID _ -> value.toString();
             default ->
                 throw new IllegalArgumentException(
                         "A %s cannot be a parameter".formatted(value.getClass().getName()));

@@ -58,7 +58,7 @@ class TypedParametersTest {
                         OffsetDateTime.parse("2027-01-05T10:00+02:00"),
                         "TIMESTAMP WITH TIME ZONE 2027-01-05 08:00:00+00",
                         new UUID(-1, 2),
-                        "UUID ffffffff-ffff-ffff-0000-000000000002",
+                        "VARCHAR ffffffff-ffff-ffff-0000-000000000002",
                         new BigDecimal("1.50"),
                         "DECIMAL(3,2) 1.50",
                         new byte[] {'a'},

@@ -35,6 +35,11 @@ public final class ParameterQueries {
             return new Value(text, "'" + text + "'", meant.formatted(text));
         }
 
+        /** The Java client sends a UUID as its text. */
+        String literalBy(Way way) {
+            return way == Way.NATIVE && sent instanceof UUID ? "'" + sent + "'" : literal;
+        }
+
         boolean goesBy(Way way) {
             return switch (way) {
                 case NATIVE -> true;
@@ -183,7 +188,7 @@ public final class ParameterQueries {
                 sql,
                 Collections.nCopies(count, value.sent()),
                 way,
-                sql.replace("?", "(" + value.literal() + ")"),
+                sql.replace("?", "(" + value.literalBy(way) + ")"),
                 sql.replace("?", "(" + value.meant() + ")"));
     }
 
