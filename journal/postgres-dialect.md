@@ -45,3 +45,10 @@ end reaches them all with no change of format. Views from before it have none, a
 showed 13 more among the scalars, such as `make_date` of a year BC, shifts of a `smallint` and `@>` with a null, and NaN for NULL from `corr` and `regr_slope`.
 Some 70 statements written afterwards found what no list of functions could: the order of `*` over USING, `0x10` read as `0 AS x10`, `'01-02-03'` in the year 1,
 and the quotients above. That is where to look for more. One thread took 99 s for the scalars, and four take 35 s.
+
+A later tester (a model) ran 161 written and 500 random statements over tables with nulls. Three faults came out:
+
+- A UNION's parts were cast to a common scale, but its column kept the type from before the casts, so a division above it shifted by too few places.
+  A part with a star was not cast at all. Now such a part becomes a subquery, and the column's type comes from the casts.
+- `sum(f / n) FILTER (WHERE n <> 0)` failed, since DuckDB computes arguments for every row. An argument that divides is now guarded by the filter.
+- `"N"` and `n` were one column. The tree does not say whether a name was quoted, so such a pair is refused where it could be named.

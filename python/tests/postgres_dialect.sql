@@ -23,6 +23,10 @@ SELECT column1 / 2, column2 / 2 FROM (VALUES (1, 1), (3, 3.0)) q
 SELECT count(*) FROM compared WHERE n - 2 <> 0 AND 10 / (n - 2) > 0
 SELECT interval '1 day' / n FROM compared ORDER BY id
 SELECT floor(4.35 / 0.01), trunc(0.3 / 0.1), 0.3 / 0.1 = 3, floor(price / 0.0001), floor(n / 0.07) FROM compared ORDER BY id
+SELECT {{sum|max|count}}({{n|f|price}} / (n - 2)) FILTER (WHERE n <> 2) / 2 FROM compared
+SELECT sum(f / (n - 2)) FILTER (WHERE n <> 2) OVER (ORDER BY id) FROM compared ORDER BY id
+SELECT {{k|k / 3}} FROM (SELECT price AS k FROM compared UNION ALL {{SELECT sum(0.5) FROM compared|SELECT * FROM (SELECT sum(0.5) FROM compared) s|(SELECT sum(0.5) FROM compared UNION SELECT 1)}}) q ORDER BY k
+SELECT sum(price), NULL AS day, 'all' AS s FROM compared UNION ALL SELECT 0.12345678, day, s FROM compared ORDER BY sum, day
 FAILS SELECT {{n|price|f|r}} / 0 FROM compared
 
 -- Casts
@@ -57,6 +61,10 @@ SELECT rank() OVER (ORDER BY n DESC), (SELECT string_agg(id::text, ',' ORDER BY 
 SELECT n FROM compared UNION SELECT 1 ORDER BY 1 DESC
 SELECT DISTINCT ON (id / 3) id / 3, n FROM compared ORDER BY id / 3, n DESC
 SELECT 1, 'a', true::text, n + 1, -n, n::text, 1::bigint, lower(s), trim(s), coalesce(n, 0), nullif(n, 0), CASE WHEN n > 0 THEN 1 END, CASE WHEN n > 0 THEN 1 ELSE n END, n IS NULL, s LIKE 'a', s ~ 'a', (SELECT max(id) FROM compared), EXISTS (SELECT 1), interval '1' day, date '2027-01-05', n AS Small, n AS "Big", ts AT TIME ZONE 'UTC', substring(s FROM 2), position('x' IN s) FROM compared ORDER BY id
+REFUSED SELECT "K", k FROM (SELECT 1 AS "K", 2 AS k) q
+REFUSED WITH q AS (SELECT n, -n AS "N" FROM compared) SELECT "N" FROM q ORDER BY 1
+REFUSED SELECT n, -n AS "N" FROM compared ORDER BY n
+SELECT n, -n AS "N" FROM compared ORDER BY id
 SELECT count, sum FROM (SELECT count(*), sum(n) FROM compared) q
 SELECT ts::date, count(*), count(n) FROM compared GROUP BY ts::date HAVING ts::date > '2027-02-01' ORDER BY {{ts::date|1|ts|count(*), 1}}
 SELECT n::text FROM compared WHERE n > -9 ORDER BY {{n|n + 0|compared.n}} DESC

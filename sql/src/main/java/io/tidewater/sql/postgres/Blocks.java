@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +98,7 @@ final class Blocks {
 
     private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
         Relation.Alias alias = new Relation.Alias("", cte.columns(), "");
+        requireNamesApart(cte.query(), _ -> cte.columns().isEmpty());
         Block block;
         if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
             List<Query.Cte> inner =
@@ -117,8 +119,9 @@ final class Blocks {
         return cte.with(cte.name(), block.query());
     }
 
-    private Block united(Query query, Query.SetOperation operation, List<Block> parts, @Nullable Namespace outer) {
+    private Block united(Query query, Query.SetOperation operation, List<Block> given, @Nullable Namespace outer) {
         boolean isByName = operation.operator().endsWith("BY NAME");
+        List<Block> parts = dialect == SqlDialect.POSTGRES && !isByName ? withCommonScales(given) : given;
         Columns columns = new Columns(() -> {
             List<String> names = new ArrayList<>();
             List<List<Term>> values = new ArrayList<>();
@@ -140,41 +143,46 @@ final class Blocks {
                     .mapToObj(index -> new Column(names.get(index), terms.anyOf(values.get(index))))
                     .toList();
         });
-        List<Query> sides = new ArrayList<>(parts.stream().map(Block::query).toList());
-        if (dialect == SqlDialect.POSTGRES && !isByName) {
-            keepScales(parts, sides);
-        }
+        List<Query> sides = parts.stream().map(Block::query).toList();
         Namespace names = new Namespace(columns, outer);
         Query rest = query.withBody(new Query.SetOperation(operation.operator(), sides));
         return new Block(
                 rest.mapExpressions(expr -> expressions.translate(expr, names).expr()), columns);
     }
 
-    /** See {@link Conversions#withCommonScale}. */
-    private void keepScales(List<Block> parts, List<Query> sides) {
+    /** See {@link Conversions#withCommonScale}. A part that needs a cast is read as a subquery, whatever its form. */
+    private List<Block> withCommonScales(List<Block> parts) {
         int width = parts.getFirst().columns().list().size();
         if (parts.stream().anyMatch(part -> part.columns().list().size() != width)) {
-            return;
+            return parts;
         }
-        for (int index = 0; index < width; index++) {
-            int place = index;
-            List<Term> values = parts.stream()
-                    .map(part -> part.columns().list().get(place).value())
+        List<String> places =
+                IntStream.range(0, width).mapToObj(index -> "column " + index).toList();
+        List<List<Term>> scaled = IntStream.range(0, width)
+                .mapToObj(index -> new Conversions(terms)
+                        .withCommonScale(parts.stream()
+                                .map(part -> part.columns().list().get(index).value())
+                                .map(value -> value.referredToAs(Expr.Name.of(places.get(index)), false)
+                                        .withKind(value::kind))
+                                .toList()))
+                .toList();
+        List<Block> result = new ArrayList<>();
+        for (Block part : parts) {
+            List<Column> columns = IntStream.range(0, width)
+                    .mapToObj(index -> new Column(
+                            part.columns().list().get(index).name(),
+                            scaled.get(index).get(result.size())))
                     .toList();
-            List<Term> scaled = new Conversions(terms).withCommonScale(values);
-            for (int side = 0; side < sides.size(); side++) {
-                if (sides.get(side).body() instanceof Select select
-                        && select.items().stream().noneMatch(item -> hasStar(item.value()))
-                        && select.items().size() == width
-                        && !scaled.get(side).equals(values.get(side))) {
-                    List<Item> items = new ArrayList<>(select.items());
-                    items.set(
-                            place,
-                            new Item(scaled.get(side).expr(), items.get(place).columnName()));
-                    sides.set(side, sides.get(side).withBody(select.withItems(items)));
-                }
-            }
+            List<Item> items = columns.stream()
+                    .map(column -> new Item(column.value().expr(), column.name()))
+                    .toList();
+            Relation rows = new Relation.Derived(part.query(), new Relation.Alias("part", places, ""));
+            result.add(
+                    items.stream().allMatch(item -> item.value() instanceof Expr.Name)
+                            ? part
+                            : new Block(Query.of(Select.of(items, rows, null)), Columns.of(columns)));
         }
+        return result;
     }
 
     private Block select(Query query, Select written, @Nullable Namespace outer) {
@@ -198,12 +206,35 @@ final class Blocks {
                 .mapExpressions(translate)
                 .withItems(items)
                 .withFrom(from.relation());
+        requireNamesApart(
+                query,
+                name -> query.orderBy().stream()
+                        .anyMatch(key -> key.value() instanceof Expr.Name(List<String> path)
+                                && path.size() == 1
+                                && Identifiers.same(name, path.getFirst())));
         List<Order> keys = query.orderBy().stream()
                 .map(key -> sortKey(key, select, values, names))
                 .toList();
         return new Block(
                 new Query(List.of(), translated, keys, query.limit().map(translate)),
                 new Columns(() -> outputs(translated, values, names)));
+    }
+
+    /** PostgreSQL tells {@code "N"} from {@code n}, and DuckDB would take one for the other. */
+    private void requireNamesApart(Query query, Predicate<String> mayBeUsed) {
+        if (dialect == SqlDialect.POSTGRES && query.body() instanceof Select select) {
+            Map<String, String> spellings = new HashMap<>();
+            for (Item item : select.items()) {
+                String name = item.name().isEmpty() && item.value() instanceof Expr.Name(List<String> path)
+                        ? path.getLast()
+                        : item.name();
+                String other = spellings.put(Identifiers.fold(name), name);
+                if (other != null && !other.equals(name) && mayBeUsed.test(name)) {
+                    throw SqlErrors.notAsInPostgres(
+                            "A pair of columns whose names differ only in case", "rename " + Identifiers.quote(name));
+                }
+            }
+        }
     }
 
     /** Spells out a star over a join with USING, whose columns DuckDB lists in another order. */
@@ -315,6 +346,7 @@ final class Blocks {
             case Relation.None _ -> new From(relation, Columns.NONE);
             case Relation.Table table -> new From(table, named(columnsOf(table.name()), table.alias()));
             case Relation.Derived(Query query, Relation.Alias alias) -> {
+                requireNamesApart(query, _ -> alias.columns().isEmpty());
                 Block block = translate(query, outer);
                 yield new From(new Relation.Derived(block.query(), alias), named(block.columns(), alias));
             }

@@ -2,6 +2,7 @@ package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.plan.Functions;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ final class Calls {
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
     Term translate(Expr.Call call, List<Term> operands) {
         if (Functions.isAggregate(call)) {
-            return aggregate(call, operands);
+            List<Term> guarded = guardedByFilter(call, operands);
+            return aggregate(withOperands(call, guarded), guarded);
         }
         Term plain = terms.over(call, operands);
         if (operands.size() != call.arguments().size()
@@ -67,11 +69,28 @@ final class Calls {
         };
     }
 
-    Term translate(Expr.Window window, List<Term> operands) {
+    Term translate(Expr.Window window, List<Term> given) {
+        List<Term> operands = guardedByFilter(window.call(), given);
         return summary(
-                window.call(),
+                withOperands(window.call(), operands),
                 call -> new Expr.Window(call, window.nulls(), window.partitionBy(), window.orderBy(), window.frame()),
                 operands);
+    }
+
+    /** DuckDB computes an aggregate's arguments for all rows, so it would divide by a zero that the FILTER leaves out. */
+    private List<Term> guardedByFilter(Expr.Call call, List<Term> operands) {
+        List<Term> guarded = new ArrayList<>(operands);
+        int filter = call.arguments().size() + call.orderBy().size();
+        for (int index = 0; index < call.arguments().size() && call.filter() != null; index++) {
+            Term value = operands.get(index);
+            if (!value.traits().isConstant() && value.expr().contains(node -> Exprs.isCall(node, "//"))) {
+                guarded.set(
+                        index,
+                        terms.fill("CASE WHEN $1 THEN $2 END", operands.get(filter), value)
+                                .withKind(value::kind));
+            }
+        }
+        return guarded;
     }
 
     private Term aggregate(Expr.Call call, List<Term> operands) {
