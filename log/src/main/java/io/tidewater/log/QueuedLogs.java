@@ -79,7 +79,8 @@ final class QueuedLogs implements PartitionLogs {
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
-                request.producer().hashCode() + request.partition());
+                request.producer(),
+                request.partition());
         return call.answer();
     }
 
@@ -107,10 +108,7 @@ final class QueuedLogs implements PartitionLogs {
         }
         Call<T> call = call(request.timeoutMillis());
         thread.submitWrite(
-                () -> question.accept(request, call),
-                () -> call.refuse(stopped()),
-                0,
-                request.producer().hashCode());
+                () -> question.accept(request, call), () -> call.refuse(stopped()), 0, request.producer(), 0);
         return call.answer();
     }
 
