@@ -23,7 +23,9 @@ final class Measures {
 
     /** Adds {@code rows[index]} to {@code groupOf[index]}, for each index below {@code count}. */
     <E extends Exception> void add(Columns<E> columns, int[] rows, int[] groupOf, int count, int groupCount) throws E {
-        rowCounts = rowCounts.length < groupCount ? Arrays.copyOf(rowCounts, 2 * groupCount) : rowCounts;
+        rowCounts = rowCounts.length < groupCount
+                ? Arrays.copyOf(rowCounts, grown(rowCounts.length, groupCount))
+                : rowCounts;
         for (int index = 0; index < count; index++) {
             rowCounts[groupOf[index]]++;
         }
@@ -33,6 +35,11 @@ final class Measures {
                 state.add(columns.load(state.measure.column()), rows, groupOf, count);
             }
         }
+    }
+
+    /** The first length is exact, since a sorted rollup knows all its groups at once. */
+    private static int grown(int length, int needed) {
+        return Math.max(needed, 2 * length);
     }
 
     /** Whether a value was so large that a sum of {@link SortedRollup#MAX_ROWS} such might pass 38 digits. */
@@ -71,6 +78,9 @@ final class Measures {
         private final Rollup.Function function;
         private final boolean isFloating;
         private final boolean isWide;
+        private final boolean usesLows;
+        private final boolean usesHighs;
+        private final boolean usesReals;
         /** Of values for MIN and MAX, and of nulls for the others. */
         private long[] counts = new long[0];
 
@@ -87,15 +97,18 @@ final class Measures {
             this.isFloating = measure.isFloating();
             this.isWide = function == Rollup.Function.SUM
                     && Values.isBinary(measure.column().type());
+            this.usesReals = function == Rollup.Function.SUM && isFloating;
+            this.usesLows = function != Rollup.Function.COUNT && !usesReals;
+            this.usesHighs = usesLows && function != Rollup.Function.MIN && function != Rollup.Function.MAX;
         }
 
         void reserve(int groups) {
             if (counts.length < groups) {
-                counts = Arrays.copyOf(counts, 2 * groups);
-                lows = Arrays.copyOf(lows, counts.length);
-                highs = Arrays.copyOf(highs, counts.length);
+                counts = Arrays.copyOf(counts, grown(counts.length, groups));
+                lows = usesLows ? Arrays.copyOf(lows, counts.length) : lows;
+                highs = usesHighs ? Arrays.copyOf(highs, counts.length) : highs;
                 tops = isWide ? Arrays.copyOf(tops, counts.length) : tops;
-                reals = isFloating ? Arrays.copyOf(reals, counts.length) : reals;
+                reals = usesReals ? Arrays.copyOf(reals, counts.length) : reals;
             }
         }
 
@@ -218,12 +231,16 @@ final class Measures {
 
         void clear(int from, int to) {
             Arrays.fill(counts, from, to, 0);
-            Arrays.fill(lows, from, to, 0);
-            Arrays.fill(highs, from, to, 0);
+            if (usesLows) {
+                Arrays.fill(lows, from, to, 0);
+            }
+            if (usesHighs) {
+                Arrays.fill(highs, from, to, 0);
+            }
             if (isWide) {
                 Arrays.fill(tops, from, to, 0);
             }
-            if (isFloating) {
+            if (usesReals) {
                 Arrays.fill(reals, from, to, 0);
             }
         }

@@ -7,7 +7,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
+import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -18,12 +20,13 @@ public final class SortedRollup {
     static final int MAX_ROWS = 1 << 21;
     private static final int FEW_ROWS = 2_048;
 
-    /** The arrays that are kept between runs are in no budget, so larger ones are let go. */
+    /** The arrays that are kept between runs are in no budget, so larger ones last only until the next collection. */
     private static final long MAX_IDLE_BYTES = 16 << 20;
 
     /** Each allows for an array's spare room, and for the copy that it grows from. */
     private static final int SORT_ROW_BYTES = 48;
 
+    private static final int WIDE_BYTES = 16;
     private static final int VALUE_BYTES = 20;
     private static final int STATE_BYTES = 64;
 
@@ -43,7 +46,7 @@ public final class SortedRollup {
      * A step's arrays are large enough that the collector would give each a region of its own. Reads have few rows and come
      * between steps, so they leave these alone.
      */
-    private final AtomicReference<@Nullable SoftReference<Run>> idle = new AtomicReference<>();
+    private final AtomicReference<@Nullable Reference<Run>> idle = new AtomicReference<>();
 
     /** @param resultColumns of the keys' and the measures' types */
     public SortedRollup(Rollup rollup, List<Column> resultColumns, @Nullable Window window) {
@@ -93,27 +96,46 @@ public final class SortedRollup {
     }
 
     private boolean run(
-            Columns.Loader<RuntimeException> rows, long rowCount, long maxBytes, Consumer<ColumnBatch> result) {
+            Columns.Loader<RuntimeException> source, long rowCount, long maxBytes, Consumer<ColumnBatch> result) {
         if (rowCount > MAX_ROWS || sizeBytes(rowCount, 0) > maxBytes) {
             return false;
         }
-        SoftReference<Run> kept = rowCount > FEW_ROWS ? idle.getAndSet(null) : null;
-        Run run = kept == null ? null : kept.get();
-        run = run == null ? new Run() : run;
+        Run run = rowCount > FEW_ROWS ? takeIdle(rowCount, maxBytes) : new Run();
+        Columns.Loader<RuntimeException> rows = (fieldId, into) -> {
+            // Arrays that grew batch by batch would leave twice their size in garbage.
+            into.reserve((int) rowCount);
+            into.heap.reserve(into.type.widthBytes() == WIDE_BYTES ? WIDE_BYTES * (int) rowCount : 0);
+            source.load(fieldId, into);
+        };
         if (!run.group(rows, (int) rowCount)) {
             return false;
         }
         run.groups.sort();
-        long bytes = sizeBytes(rowCount, run.groups.count());
-        if (bytes > maxBytes || !run.measure(rows, (int) rowCount)) {
+        if (sizeBytes(rowCount, run.groups.count()) > maxBytes || !run.measure(rows, (int) rowCount)) {
             return false;
         }
         run.write(result);
-        if (rowCount > FEW_ROWS && bytes <= MAX_IDLE_BYTES) {
+        if (rowCount > FEW_ROWS) {
             // Only writing clears the measures.
-            idle.set(new SoftReference<>(run));
+            run.mostRows = Math.max(run.mostRows, rowCount);
+            run.mostGroups = Math.max(run.mostGroups, run.groups.count());
+            boolean isSmall = sizeBytes(run.mostRows, run.mostGroups) <= MAX_IDLE_BYTES;
+            idle.set(isSmall ? new SoftReference<>(run) : new WeakReference<>(run));
         }
         return true;
+    }
+
+    /** What a longer run has left beyond this one's budget is limited like idle arrays. */
+    private Run takeIdle(long rowCount, long maxBytes) {
+        Reference<Run> kept = idle.getAndSet(null);
+        Run run = kept == null ? null : kept.get();
+        if (run == null) {
+            return new Run();
+        }
+        long heldRows = Math.max(rowCount, run.mostRows);
+        boolean fits = sizeBytes(heldRows - rowCount, 0) <= MAX_IDLE_BYTES
+                && sizeBytes(heldRows, run.mostGroups) - MAX_IDLE_BYTES <= maxBytes;
+        return fits ? run : new Run();
     }
 
     private final class Run {
@@ -122,6 +144,8 @@ public final class SortedRollup {
         private final Values measured = new Values(true);
         private final RadixGroups groups = new RadixGroups();
         private final Measures measures = new Measures(rollup.measures());
+        private long mostRows;
+        private long mostGroups;
 
         boolean group(Columns.Loader<RuntimeException> rows, int rowCount) {
             for (int key = 0; key < keys.size(); key++) {
