@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The days that get files of their own in one merge. */
@@ -19,52 +20,82 @@ final class Days {
 
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 
+    /** Days that lie less than this far apart never share a slot. */
+    private static final int SLOTS = 512;
+
     /** Ascending. {@link #NONE} and {@link ParquetFiles#OTHER_DAYS} come first, whether or not any row needs them. */
     private final long[] days;
 
+    /** The place of one of the days in each slot, which spares nearly every row a search. */
+    private final int[] slotPlaces = new int[SLOTS];
+
     private Days(long[] days) {
         this.days = days;
+        for (int place = 0; place < days.length; place++) {
+            slotPlaces[slotOf(days[place])] = place;
+        }
     }
 
     /** Misra and Gries's count, which is exact until there are too many days, and then still finds all the heavy ones. */
     static Days count(List<Slice> slices, Column time) throws IOException {
-        Map<Long, Long> rowsByDay = new HashMap<>();
-        boolean[] overflowed = {false};
+        Tally tally = new Tally();
         Values times = new Values(false).reset(time.type());
         for (Slice slice : slices) {
             slice.open().get().load(time.fieldId(), times, () -> {
-                for (int row = 0, end; row < times.size; row = end) {
-                    long day = of(times, row);
-                    end = row + 1;
-                    while (end < times.size && of(times, end) == day) {
-                        end++;
-                    }
-                    overflowed[0] |= day != NONE && add(rowsByDay, day, end - row);
+                for (int row = 0; row < times.size; row++) {
+                    tally.add(of(times, row));
                 }
                 times.reset(time.type());
             });
             // A file that lacks the column adds its nulls without a call.
             times.reset(time.type());
         }
-        long leastRows =
-                overflowed[0] ? slices.stream().mapToLong(Slice::rowCount).sum() / ParquetFiles.MAX_DAYS : 0;
-        rowsByDay.values().removeIf(rows -> rows < leastRows);
-        return new Days(LongStream.concat(
-                        LongStream.of(NONE, ParquetFiles.OTHER_DAYS),
-                        rowsByDay.keySet().stream().mapToLong(day -> day).sorted())
+        LongStream heavy =
+                tally.heavyDays(slices.stream().mapToLong(Slice::rowCount).sum());
+        return new Days(LongStream.concat(LongStream.of(NONE, ParquetFiles.OTHER_DAYS), heavy.sorted())
                 .toArray());
     }
 
-    /** Returns whether there were too many days. */
-    private static boolean add(Map<Long, Long> rowsByDay, long day, long rows) {
-        rowsByDay.merge(day, rows, Long::sum);
-        if (rowsByDay.size() <= ParquetFiles.MAX_DAYS) {
-            return false;
+    private static final class Tally {
+        private final Map<Long, Long> rowsByDay = new HashMap<>();
+        private boolean overflowed;
+
+        // Rows are counted in their day's slot, and reach the map only when another day needs that.
+        private final long[] slotDays = new long[SLOTS];
+        private final long[] slotRows = new long[SLOTS];
+
+        void add(long day) {
+            int slot = slotOf(day);
+            if (slotDays[slot] != day) {
+                flush(slot);
+                slotDays[slot] = day;
+            }
+            slotRows[slot]++;
         }
-        long least = Collections.min(rowsByDay.values());
-        rowsByDay.replaceAll((_, count) -> count - least);
-        rowsByDay.values().removeIf(count -> count == 0);
-        return true;
+
+        LongStream heavyDays(long rowCount) {
+            IntStream.range(0, SLOTS).forEach(this::flush);
+            long leastRows = overflowed ? rowCount / ParquetFiles.MAX_DAYS : 0;
+            rowsByDay.values().removeIf(rows -> rows < leastRows);
+            return rowsByDay.keySet().stream().mapToLong(day -> day);
+        }
+
+        private void flush(int slot) {
+            if (slotRows[slot] > 0 && slotDays[slot] != NONE) {
+                rowsByDay.merge(slotDays[slot], slotRows[slot], Long::sum);
+            }
+            slotRows[slot] = 0;
+            if (rowsByDay.size() > ParquetFiles.MAX_DAYS) {
+                overflowed = true;
+                long least = Collections.min(rowsByDay.values());
+                rowsByDay.replaceAll((_, count) -> count - least);
+                rowsByDay.values().removeIf(count -> count == 0);
+            }
+        }
+    }
+
+    private static int slotOf(long day) {
+        return (int) day & (SLOTS - 1);
     }
 
     static long of(Values times, int row) {
@@ -81,7 +112,8 @@ final class Days {
 
     /** The number of the file that takes a day's rows. */
     int placeOf(long day) {
-        int place = Arrays.binarySearch(days, day);
+        int likely = slotPlaces[slotOf(day)];
+        int place = days[likely] == day ? likely : Arrays.binarySearch(days, day);
         return place >= 0 ? place : Arrays.binarySearch(days, ParquetFiles.OTHER_DAYS);
     }
 
