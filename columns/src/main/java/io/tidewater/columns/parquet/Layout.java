@@ -4,15 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts sorted rows into row groups and pages. Long values are counted where they lie, since sorting may put them all side by
  * side. Short ones cannot make a page very large, and count at their average.
  *
  * @param rowBytes a row's average, without its long values
- * @param longBytes gives those of the row at a place in the sorted order
+ * @param longBytes gives those of the row at a place in the sorted order. Null if no row has any
  */
-record Layout(long rowBytes, IntUnaryOperator longBytes) {
+record Layout(long rowBytes, @Nullable IntUnaryOperator longBytes) {
     private static final int GROUP_ROWS = 1 << 18;
     private static final long GROUP_BYTES = 32 << 20;
     private static final long PAGE_BYTES = 1 << 20;
@@ -46,6 +47,11 @@ record Layout(long rowBytes, IntUnaryOperator longBytes) {
     }
 
     private int[] breaks(int from, int to, int maxRows, long maxLongBytes) {
+        if (longBytes == null) {
+            return IntStream.rangeClosed(0, Math.ceilDiv(to - from, maxRows))
+                    .map(number -> Math.min(to, from + number * maxRows))
+                    .toArray();
+        }
         IntStream.Builder breaks = IntStream.builder().add(from);
         long bytes = 0;
         for (int start = from, place = from; place < to; place++) {

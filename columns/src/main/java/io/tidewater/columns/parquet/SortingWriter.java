@@ -37,8 +37,8 @@ final class SortingWriter implements AutoCloseable {
         private final Staging staging = new Staging();
         private int[] order = new int[0];
 
-        boolean suits(Slice slice) {
-            return order.length <= 2L * slice.rowCount() + SPARE_BYTES / Slice.ROW_BYTES;
+        int rows() {
+            return order.length;
         }
     }
 
@@ -161,7 +161,7 @@ final class SortingWriter implements AutoCloseable {
         int[] measured = longBytes;
         return new Layout(
                 Math.max(1, (slice.encodedBytes() - totalBytes) / slice.rowCount()),
-                measured == null ? _ -> 0 : index -> measured[space.order[index]]);
+                measured == null ? null : index -> measured[space.order[index]]);
     }
 
     @Override

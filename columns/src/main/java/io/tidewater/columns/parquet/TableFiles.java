@@ -12,7 +12,6 @@ import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -23,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -52,12 +50,12 @@ public final class TableFiles implements ParquetFiles {
     private final long sliceBytes;
 
     /**
-     * The last one used comes first. They are most of a busy node's live heap, and a merge's is twice as large as a seal's.
+     * They are most of a busy node's live heap, and a merge's is twice as large as a seal's.
      * If both drew on one pool, all would grow to that size.
      */
-    private final Deque<SoftReference<SortingWriter.Workspace>> sealSpaces = new LinkedBlockingDeque<>(2);
+    private final Workspaces sealSpaces = new Workspaces(2);
 
-    private final Deque<SoftReference<SortingWriter.Workspace>> mergeSpaces = new LinkedBlockingDeque<>(1);
+    private final Workspaces mergeSpaces = new Workspaces(1);
 
     public TableFiles(Supplier<Path> newPath, MemoryPool pool) {
         this.newPath = newPath;
@@ -219,25 +217,18 @@ public final class TableFiles implements ParquetFiles {
             List<Slice> slices,
             Outputs outputs,
             LongFunction<MemoryPool.Reservation> reserve,
-            Deque<SoftReference<SortingWriter.Workspace>> spaces)
+            Workspaces spaces)
             throws IOException {
         for (Slice slice : slices) {
             try (MemoryPool.Reservation memory = reserve.apply(SortingWriter.heapBytes(plan, slice))) {
-                SortingWriter.Workspace space = take(spaces, slice);
+                SortingWriter.Workspace space = spaces.take(slice.rowCount());
                 try (SortingWriter writer = new SortingWriter(plan, slice, memory, space)) {
                     writer.writeTo(outputs);
                 }
                 // After a failure it may hold a part of a column, so it is not kept then.
-                spaces.offerFirst(new SoftReference<>(space));
+                spaces.giveBack(space);
             }
         }
         return outputs.finish();
-    }
-
-    /** Arrays that a much longer slice has left would come on top of what this one has reserved. */
-    private static SortingWriter.Workspace take(Deque<SoftReference<SortingWriter.Workspace>> spaces, Slice slice) {
-        SoftReference<SortingWriter.Workspace> idle = spaces.pollFirst();
-        SortingWriter.Workspace kept = idle == null ? null : idle.get();
-        return kept != null && kept.suits(slice) ? kept : new SortingWriter.Workspace();
     }
 }
