@@ -22,7 +22,7 @@ final class ReplacedColumns {
 
     /** For a batch that has passed {@code BatchCheck}. */
     static Optional<Problem> refusalOf(WriteRequest request, TableDefinition table) {
-        if (table.schemas().size() == 1) {
+        if (table.schemas().size() == 1 || hasOnlyLiveColumns(request.batch(), table.schema())) {
             return Optional.empty();
         }
         BitSet live = new BitSet();
@@ -38,6 +38,16 @@ final class ReplacedColumns {
                                 "These rows have values for a dropped column of %s, and another column is now called %s. Look the table up again, and send them with a new producer"
                                         .formatted(table.name(), column.name()))
                         .withOutcome(Outcome.NOT_WRITTEN));
+    }
+
+    /** Nearly every batch has the table's columns in the table's order, or some of them. False may be a false alarm. */
+    private static boolean hasOnlyLiveColumns(ColumnBatch batch, Schema schema) {
+        int count = batch.columnCount();
+        int matched = 0;
+        for (Column column : schema.columns()) {
+            matched += matched < count && batch.fieldId(matched) == column.fieldId() ? 1 : 0;
+        }
+        return matched == count;
     }
 
     /** Names that the field had lost before the client looked the table up do not count. */

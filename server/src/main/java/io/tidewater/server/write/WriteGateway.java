@@ -235,7 +235,8 @@ public final class WriteGateway implements RowWriter {
     }
 
     private static boolean hasHad(TableDefinition table, int columns) {
-        return table.schemas().reversed().stream().anyMatch(schema -> schema.fingerprint() == columns);
+        return table.schema().fingerprint() == columns
+                || table.schemas().reversed().stream().anyMatch(schema -> schema.fingerprint() == columns);
     }
 
     /** The client may have heard of a change before this node. It then sends the batch again, so that none overtakes another. */
