@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.server.format.TextValues;
 import io.tidewater.server.http.Arguments;
 import io.tidewater.server.service.ClientParameters.Cast;
 import io.tidewater.sql.tree.TypeNames;
@@ -110,7 +110,7 @@ final class JsonParameters {
                 return sql.equals("TIME") ? LocalTime.parse(text) : decimal(text);
             }
             BatchBuilder row = new BatchBuilder(List.of(new Column(0, "", stored, true)));
-            TextValues.parseInto(row.column(0), text.toCharArray(), 0, text.length());
+            TextParser.parseInto(row.column(0), text.toCharArray(), 0, text.length());
             Object parsed = Objects.requireNonNull(row.build().column(0).valueAt(0));
             return switch (stored.kind()) {
                 case TEXT, BIGINT, DECIMAL -> new Cast(parsed, sql);

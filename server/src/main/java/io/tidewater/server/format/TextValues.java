@@ -2,7 +2,6 @@ package io.tidewater.server.format;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.IsoTime;
 import io.tidewater.core.batch.TextParser;
@@ -34,11 +33,6 @@ public final class TextValues {
             "\\s*+\\d{4,6}[-/ ]\\d\\d?[-/ ]\\d\\d?(?:T|\\s++)\\d\\d?:[\\d:.]++ (?!(?i:UTC|Z)\\s*+$)[A-Za-z][\\w/+:-]*+\\s*+");
 
     private TextValues() {}
-
-    /** See {@link TextParser#parseInto}. */
-    public static void parseInto(ColumnBuilder column, char[] text, int offset, int length) {
-        TextParser.parseInto(column, text, offset, length);
-    }
 
     /** The text of a value that is not null. */
     public static String format(ColumnVector column, int row) {
