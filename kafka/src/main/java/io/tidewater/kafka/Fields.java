@@ -1,5 +1,10 @@
 package io.tidewater.kafka;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
 import java.util.Map;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
@@ -8,11 +13,17 @@ import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the named values of a record, whether its converter gave a schema or not. */
+/** Walks the named values of a record, whether its converter gave a schema or not. Bytes are read as JSON. */
 final class Fields {
     interface Visitor {
         void visit(String name, @Nullable Schema schema, @Nullable Object value);
     }
+
+    /** Keeps every digit, where Connect's JSON converter rounds to a double and wraps at 64 bits. */
+    private static final ObjectReader JSON = new ObjectMapper()
+            .readerFor(Object.class)
+            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
     private Fields() {}
 
@@ -21,7 +32,11 @@ final class Fields {
         if (record.value() == null) {
             throw new DataException("It is a tombstone. To skip those, set %s=ignore".formatted(SinkConfig.TOMBSTONES));
         }
-        ofValue(record.valueSchema(), record.value(), visitor);
+        if (record.value() instanceof byte[] json) {
+            ofValue(null, parse(json), visitor);
+        } else {
+            ofValue(record.valueSchema(), record.value(), visitor);
+        }
         if (!keyColumn.isEmpty()) {
             visitor.visit(keyColumn, record.keySchema(), record.key());
         }
@@ -50,5 +65,16 @@ final class Fields {
                         "Its value is a %s, which has no fields. Check value.converter, or name it with the transform HoistField"
                                 .formatted(value.getClass().getSimpleName()));
         }
+    }
+
+    private static Map<?, ?> parse(byte[] json) {
+        try {
+            if (JSON.readValue(json) instanceof Map<?, ?> object) {
+                return object;
+            }
+        } catch (IOException | NumberFormatException e) {
+            throw new DataException("It is not valid JSON. " + e.getMessage(), e);
+        }
+        throw new DataException("It is not a JSON object");
     }
 }

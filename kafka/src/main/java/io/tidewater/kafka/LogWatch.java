@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts a partition's questions to the brokers: at once after a gap, and otherwise now and then. */
+/** Puts a partition's questions to the brokers: as soon as it has read on, and otherwise now and then. */
 final class LogWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LogWatch.class);
     private static final long INTERVAL_MILLIS = 2_000;
@@ -41,8 +41,7 @@ final class LogWatch {
 
     /** The task gathers the partitions that do, and asks for them all in one request. */
     boolean wantsToAsk(long nowMillis) {
-        boolean hasGap = offsets.trusted() < offsets.next();
-        return asked == null && ((hasGap && !failed) || nowMillis - askedMillis >= INTERVAL_MILLIS);
+        return asked == null && ((!offsets.isAllTrusted() && !failed) || nowMillis - askedMillis >= INTERVAL_MILLIS);
     }
 
     void onAsked(CompletableFuture<Log> answer, long nowMillis) {

@@ -13,7 +13,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
  * One partition's rows, from their records until they are replicated. A batch leaves once all that its bookmark passes is
- * accounted for: gaps are explained, and bad records are in the dead-letter queue.
+ * accounted for: the brokers have vouched for it, and bad records are in the dead-letter queue.
  */
 final class Outbox {
     private static final int BATCH_BYTES = 256 << 10;

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Decides where one partition starts, which records are new, and how far they may be written and committed. It does no I/O, and
  * lasts for one hold on the producer ID.
  *
- * <p>Compaction, transactions and filters leave gaps in offsets, and so does a consumer that jumps over what retention removed.
- * Nothing beyond a gap is <em>trusted</em> until the brokers have said, after it was seen, that the log still starts before it.
+ * <p>A consumer reads on in silence in a topic that was made again. And when it jumps over what retention removed, it leaves a gap
+ * in offsets just as compaction, transactions and filters do. So no record is <em>trusted</em> until the brokers have said, after it
+ * was read, that the topic is the same and still starts before any gap.
  */
 final class PartitionOffsets {
     private static final long NONE = Long.MAX_VALUE;
@@ -24,6 +25,7 @@ final class PartitionOffsets {
     private final TopicPartition partition;
     private Checkpoint checkpoint;
     private long next;
+    private long trusted;
     /** The first gap that no answer has explained. */
     private long gap = NONE;
     /** The first gap since the latest question. */
@@ -89,7 +91,11 @@ final class PartitionOffsets {
 
     /** A batch may be sent if its bookmark is no higher. */
     long trusted() {
-        return Math.min(next, gap);
+        return trusted;
+    }
+
+    boolean isAllTrusted() {
+        return trusted == next;
     }
 
     /** What is replicated. */
@@ -132,6 +138,7 @@ final class PartitionOffsets {
                             .formatted(partition, log.end(), question.next(), SinkConfig.PREFIX));
         }
         gap = laterGap;
+        trusted = question.next();
     }
 
     /** For a partition that gives no records, where no later one would show the gap. */

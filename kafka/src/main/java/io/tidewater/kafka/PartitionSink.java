@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It takes records only while it has a {@link Run}, and each run begins by rewinding the consumer. So a record that comes at
  * any other time can be ignored: it will come again. A run ends at once if it fails. If the table must change or has changed, it
- * first <em>drains</em>, so that no bad record is reported twice.
+ * first <em>drains</em>, so that no bad record is reported twice. It also drains before a bad record stops the task.
  */
 final class PartitionSink {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionSink.class);
@@ -63,6 +63,8 @@ final class PartitionSink {
 
     private @Nullable Run run;
     private boolean draining;
+    /** Stops the task once the rows before its record are written. */
+    private @Nullable DataException unreported;
     /** The consumer has not yet acted on the run's rewind, so what Connect says of its offset is from before. */
     private boolean rewinding;
 
@@ -227,9 +229,9 @@ final class PartitionSink {
                 cause);
         ErrantRecordReporter reporter = context.errantRecordReporter();
         if (reporter == null) {
-            throw bad;
-        }
-        if (outbox == null) {
+            unreported = bad;
+            draining = true;
+        } else if (outbox == null) {
             Outbox.requireStored(offset, reporter.report(record, bad));
             current.offsets().take(offset);
         } else {
@@ -274,7 +276,10 @@ final class PartitionSink {
             committable = reached;
         }
         draining |= current.table().isStale(offsets.checkpoint(), nowMillis);
-        if (draining && drained) {
+        if (draining && drained && offsets.isAllTrusted()) {
+            if (unreported != null) {
+                throw unreported;
+            }
             endRun();
         }
     }
@@ -389,6 +394,7 @@ final class PartitionSink {
         opening = null;
         run = null;
         draining = false;
+        unreported = null;
     }
 
     private void setPaused(boolean wanted) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class TidewaterSinkTask extends SinkTask {
     private static final long IDLE_MILLIS = 200;
 
+    /** Every batch waits for a question to the brokers. This much time between two bounds their load. */
+    private static final long ASK_MILLIS = 20;
+
     private record Started(SinkConfig config, Destination destination, Brokers brokers) {}
 
     private final Function<SinkConfig, Destination> toDestination;
@@ -32,6 +35,7 @@ public final class TidewaterSinkTask extends SinkTask {
     private final LongSupplier clockMillis;
     private final Map<TopicPartition, PartitionSink> partitions = new LinkedHashMap<>();
     private @Nullable Started started;
+    private long askMillis = Long.MIN_VALUE;
 
     public TidewaterSinkTask() {
         this(ClusterDestination::new, KafkaBrokers::new, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -130,7 +134,8 @@ public final class TidewaterSinkTask extends SinkTask {
                     .ifPresent(watch -> asking.put(assigned.getKey(), watch));
             patienceMillis = Math.min(patienceMillis, sink.patienceMillis());
         }
-        if (!asking.isEmpty()) {
+        if (!asking.isEmpty() && nowMillis >= askMillis) {
+            askMillis = nowMillis + ASK_MILLIS;
             with.brokers()
                     .describe(asking.keySet())
                     .forEach((partition, answer) ->

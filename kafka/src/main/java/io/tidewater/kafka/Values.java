@@ -31,6 +31,9 @@ final class Values {
     private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
 
+    /** A double keeps any number of this many digits. */
+    private static final int DOUBLE_DIGITS = 15;
+
     private Values() {}
 
     /** The type of a new column for this value, or null if nothing tells. */
@@ -44,8 +47,7 @@ final class Values {
         return switch (value) {
             case null -> null;
             case Boolean _ -> ColumnType.BOOLEAN;
-            case Double _, Float _ -> ColumnType.DOUBLE;
-            case BigDecimal decimal -> decimalOf(decimal.scale());
+            case Double _, Float _, BigDecimal _ -> ColumnType.DOUBLE;
             case Number _ -> ColumnType.BIGINT;
             case Date _ -> ColumnType.TIMESTAMP;
             case byte[] _, ByteBuffer _ -> ColumnType.BLOB;
@@ -73,6 +75,8 @@ final class Values {
         } else if (kind == Kind.TEXT) {
             JsonNode json = jsonOf(schema, value);
             addText(column, json.isContainerNode() ? json.toString() : json.asText());
+        } else if (schema == null && value instanceof Double number && (kind == Kind.DECIMAL || kind == Kind.BIGINT)) {
+            column.add(asSent(number));
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
         }
@@ -87,7 +91,8 @@ final class Values {
             case org.apache.kafka.connect.data.Timestamp.LOGICAL_NAME -> ColumnType.TIMESTAMP;
             case org.apache.kafka.connect.data.Date.LOGICAL_NAME -> ColumnType.DATE;
             case org.apache.kafka.connect.data.Decimal.LOGICAL_NAME ->
-                decimalOf(Integer.parseInt(schema.parameters().getOrDefault("scale", "0")));
+                ColumnType.decimal(
+                        38, Math.clamp(Integer.parseInt(schema.parameters().getOrDefault("scale", "0")), 0, 38));
             case Time.LOGICAL_NAME -> ColumnType.TEXT;
             default ->
                 switch (schema.type()) {
@@ -102,8 +107,15 @@ final class Values {
         };
     }
 
-    private static ColumnType decimalOf(int scale) {
-        return ColumnType.decimal(38, Math.clamp(scale, 0, 38));
+    /** The digits that were sent, of a number that a converter has made a double. */
+    private static BigDecimal asSent(double number) {
+        BigDecimal digits = BigDecimal.valueOf(number);
+        if (digits.precision() > DOUBLE_DIGITS) {
+            throw new IllegalArgumentException(
+                    "the converter may have rounded %s. Send it as a string, or use ByteArrayConverter"
+                            .formatted(digits));
+        }
+        return digits;
     }
 
     private static long microsOf(@Nullable Schema schema, Object value, @Nullable TimeUnit unit) {
@@ -134,12 +146,12 @@ final class Values {
     }
 
     private static long microsOf(String count, TimeUnit unit) {
-        // Checked before it is read exactly, which would take minutes on a count such as 1e999999999.
-        if (count.length() > 40 || !(Math.abs(Double.parseDouble(count)) < 1e21)) {
+        // Rescaling would take minutes on a count such as 1e999999999 or 1e-99999999.
+        BigDecimal exact = count.length() > 40 ? null : new BigDecimal(count);
+        if (exact == null || Math.abs((long) exact.scale()) > 40) {
             throw new ArithmeticException();
         }
-        return new BigDecimal(count)
-                .multiply(BigDecimal.valueOf(unit.toNanos(1), 3))
+        return exact.multiply(BigDecimal.valueOf(unit.toNanos(1), 3))
                 .setScale(0, RoundingMode.FLOOR)
                 .longValueExact();
     }

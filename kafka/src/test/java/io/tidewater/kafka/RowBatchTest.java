@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,10 +126,48 @@ class RowBatchTest {
                 .contains("(\"kw\" DOUBLE, \"ms\" TIMESTAMP)");
     }
 
+    /** Connect's JSON converter has made a double of each. */
+    @Test
+    void aNumberThatMayHaveBeenRoundedIsRefusedByAnExactColumn() {
+        assertThat(stored("v", ColumnType.decimal(38, 2), 1_234_567_890_123.45))
+                .isEqualTo(new BigDecimal("1234567890123.45"));
+        assertThat(stored("v", ColumnType.decimal(38, 0), 1e23)).isEqualTo(BigDecimal.TEN.pow(23));
+        assertThatThrownBy(() -> stored("v", ColumnType.decimal(38, 2), Double.valueOf("12345678901234567.89")))
+                .hasMessageContaining("rounded");
+        assertThatThrownBy(() -> stored("v", ColumnType.BIGINT, Double.valueOf("9007199254740993.0")))
+                .hasMessageContaining("rounded");
+    }
+
+    @Test
+    void bytesAreReadAsJsonWithEveryDigit() {
+        assertThat(fromJson(ColumnType.decimal(38, 2), "{\"ms\": null, \"v\": 12345678901234567.89}"))
+                .isEqualTo(new BigDecimal("12345678901234567.89"));
+        assertThat(fromJson(ColumnType.TEXT, "{\"v\": [1.10, 18446744073709551617]}"))
+                .isEqualTo("[1.10,18446744073709551617]");
+        Stream.of("{\"v\": 18446744073709551617}", "{\"v\": 1, \"v\": 2}", "{\"v\": 1}{}", "{", "[1]", "null", "")
+                .forEach(bad -> assertThatThrownBy(() -> fromJson(ColumnType.BIGINT, bad))
+                        .as(bad)
+                        .isInstanceOf(DataException.class));
+        assertThatThrownBy(() -> stored("ms", ColumnType.TIMESTAMP, new BigDecimal("1e-99999999")))
+                .isInstanceOf(DataException.class);
+        assertThat(NewColumns.statements("t", null, record("{\"v\": 1.5}".getBytes(UTF_8)), List.of(), CONFIG))
+                .singleElement()
+                .asString()
+                .contains("\"v\" DOUBLE");
+    }
+
+    private static Object fromJson(ColumnType type, String json) {
+        return storedFrom("v", type, json.getBytes(UTF_8));
+    }
+
     private static Object stored(String name, ColumnType type, Object value) {
+        return storedFrom(name, type, Map.of(name, value));
+    }
+
+    private static Object storedFrom(String name, ColumnType type, Object fields) {
         RowBatch batch = new RowBatch(
                 new io.tidewater.core.schema.Schema(1, List.of(new Column(3, name, type, true)), 3), CONFIG);
-        batch.add(record(Map.of(name, value)));
+        batch.add(record(fields));
         return batch.take().column(0).valueAt(0);
     }
 

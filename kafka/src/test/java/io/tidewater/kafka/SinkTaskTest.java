@@ -214,6 +214,35 @@ class SinkTaskTest {
         assertThat(cluster.ids()).containsExactly(0L, 1L, 2L, 3L, 4L, 0L, 1L);
     }
 
+    /** The consumer reads on at its old offset, so nothing in the records shows that they are another topic's. */
+    @Test
+    void noRecordOfATopicThatWasMadeAgainIsTakenForTheOldOnes() {
+        topic.appendRows(5);
+        FakeWorker worker = running();
+        topic.makeAgain();
+        topic.appendRows(7);
+
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("was deleted and made again");
+        worker.revoke();
+        cluster.deliverAll();
+
+        settle(worker(Map.of(SinkConfig.PREFIX, "again")));
+        assertThat(cluster.ids()).containsExactly(0L, 1L, 2L, 3L, 4L, 0L, 1L, 2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void aRecordBehindAGapIsReportedOnceWhenTheNextOneChangesTheTable() {
+        FakeWorker worker = worker(Map.of(SinkConfig.UNKNOWN_FIELDS, "add"));
+        worker.deadLetter = completedFuture(null);
+        settle(worker);
+        topic.end++;
+        topic.append(BAD);
+        topic.append(Map.of("id", 2L, "_position", 7L));
+        settle(worker);
+
+        assertThat(worker.reported).containsExactly(1L, 2L);
+    }
+
     @Test
     void aLogThatWasCutShortIsAnError() {
         topic.appendRows(5);
