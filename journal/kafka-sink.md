@@ -52,6 +52,22 @@ would need a list of all tables that it ever wrote. A rename without `tidewater.
 
 **Java 25.** The client reads batches with `java.lang.foreign`. On Java 17, Kafka's `connect-plugin-path` lists the plugin as not loadable. A second client over HTTP would run there, but would be a second producer protocol to keep exact.
 
+## What a second look on real processes found
+
+**A topic that was made again doubled rows.** The first design asked the brokers only after a gap, and otherwise every 2 s. But a consumer at offset 100 reads on at 100 in the new topic, with no gap.
+With a worker frozen while a topic of 100 records was replaced by one of 300, 200 new records went in under the old topic's bookmark, in 3 runs of 3. The task then failed, and the new prefix that it asked for gave 600 rows for 400 records.
+Without the freeze, 5 runs of 5 passed, which nearly hid it. Now every batch waits for an answer to a question from after its records were read, and the same 5 histories are exact.
+Asking only after a silence would be cheaper, but no length of silence is sure. A question is several requests, so a task asks at most every 20 ms, and under load a row waits up to that much longer. Batches do not wait for each other.
+The rows before a bad record would now have been dropped with the failing task, so a run drains before it fails. The drain also waits for the answer: before, a record behind a gap was reported again at each change of columns.
+
+**A new prefix is for the whole connector.** The error's advice would have doubled every other topic of it. It now says to give the topic its own connector.
+
+**Connect's JSON converter changes numbers.** Without a schema it gave 1 for 18446744073709551617, and 12345678901234568.00 went into a DECIMAL for 12345678901234567.89. A wrapped number cannot be seen afterwards, and nor can
+1.00000000000000001. So the sink reads bytes as JSON itself, and exact columns refuse a double of over 15 digits. That also leaves no converter to fail, and so no report that Connect does not wait for.
+`StringConverter` was not taken for this, since it replaces malformed UTF-8 in silence.
+
+**A wrong guess:** that 300 partitions stall the sink. The test's producer was waiting: it wrote to partitions that were still being made, got `OutOfOrderSequenceException` until its delivery timeout, and dropped 9 records.
+
 ## Speed
 
 `SinkBenchmark`: one task, 6 million JSON records of six fields without schemas, 3 nodes with TLS, all on one machine whose 32 cores had a load of 30 to 47 from other work. Rounds alternate, and differ by more than the change does.

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionOffsets {
     private static final long NONE = Long.MAX_VALUE;
+    private static final String START_OVER =
+            "To write the topic from its start, give it a connector of its own with another %s. Under a new prefix, a connector writes all its topics again"
+                    .formatted(SinkConfig.PREFIX);
 
     /** How far reading had come when the brokers were asked, and the first gap that their answer must explain. */
     record Question(long next, long gap) {}
@@ -134,8 +137,8 @@ final class PartitionOffsets {
         }
         if (log.end() < question.next()) {
             throw new ConnectException(
-                    "%s ends at offset %d, but has been read up to %d. Kafka has lost records, and will give their offsets to others. To write it again from its start, set another %s"
-                            .formatted(partition, log.end(), question.next(), SinkConfig.PREFIX));
+                    "%s ends at offset %d, but has been read up to %d. Kafka has lost records, and will give their offsets to others. %s"
+                            .formatted(partition, log.end(), question.next(), START_OVER));
         }
         gap = laterGap;
         trusted = question.next();
@@ -168,8 +171,8 @@ final class PartitionOffsets {
 
     private static ConnectException madeAgain(TopicPartition partition, String earlierId, Log log) {
         return new ConnectException(
-                "Topic %s was deleted and made again, or is another cluster's: its ID is %s, and the table's rows are from %s. To write it from its start, set another %s"
-                        .formatted(partition.topic(), log.topicId(), earlierId, SinkConfig.PREFIX));
+                "Topic %s was deleted and made again, or is another cluster's: its ID is %s, and the table's rows are from %s. %s"
+                        .formatted(partition.topic(), log.topicId(), earlierId, START_OVER));
     }
 
     private static ConnectException lost(TopicPartition partition, long from, Log log) {
