@@ -77,6 +77,7 @@ The rows before a bad record would now have been dropped with the failing task, 
 | First, 4 partitions | 387,000 to 459,000 | 509,000 to 701,000 | 1.26 to 1.57 | 23% |
 | A loop over a map's entries, without `forEach` and `String.valueOf` | 336,000 to 527,000 | 504,000 to 690,000 | 1.17 to 1.50 | 17% |
 | The same, 200 partitions | 417,000 to 481,000 | 538,000 to 734,000 | 1.29 to 1.74 | not measured |
+| Every batch confirmed by the brokers, 4 partitions. Three rounds on about 4 cores at a load near 100, so not comparable | 324,000 to 347,000 | 293,000 to 527,000 | 0.84 to 1.60 | not measured |
 
 The first two ran under the flight recorder. Connect's JSON converter takes 59% of the thread. The first profile put a third of the sink's time in `String.valueOf`, and the guess was a call that could not be inlined. With `DebugNonSafepoints`
 the same third shows in the map's iterator, so it is probably cache misses on the converter's objects. Batches need no timer: rows wait only while a batch is in flight.
