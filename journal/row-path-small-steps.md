@@ -32,6 +32,7 @@ Its host was busy, and unevenly: the third line is how long its cores waited for
 
 The log's CPU halved in every pair. The total is better by 28% in the calmest pair, and inside the old range in the other two. Those two also missed the write-to-answer limit.
 The last two lines are worse after the change, but vary threefold on the same commit, so these runs cannot show that those loads are unharmed.
+So a build that printed each period's decision ran them again, on a shared machine. The new rule lingered in no period of `large`, of 4 closed-loop writers or of 32, and in 439 of 471 of `halyard` at a tenth.
 
 ## Garbage and small frames
 
@@ -48,7 +49,7 @@ All the changes were in the second, and each line counts only the stacks that it
 | `Layout` cuts pages by arithmetic when no value is long | | 31 to 2 |
 | The whole node | 16,826 to 11,273 | Those lines save 400 of 19,190, or 2% |
 
-Rows for each CPU-second were 248,000 before and 241,000 after, which is within the noise of that machine.
+Rows for each CPU-second were 248,000 before and 241,000 after, which is within the noise of that machine. So **no gain in the total is shown**, and the full burst was not timed on an idle machine.
 
 **Reuse without a budget.** A view's slices never reused their arrays, since any run over 16 MiB was dropped and every slice is larger. Holding a reservation through a whole merge would
 keep seals waiting, and a soft reference would keep the heap full for each view. A weak one holds nothing that was not garbage already, and the next slice nearly always comes before the next collection.
