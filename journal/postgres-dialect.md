@@ -34,7 +34,9 @@ end reaches them all with no change of format. Views from before it have none, a
   both sides, and `floor(4.35 / 0.01)` was 434. Now both are shifted to whole numbers first, so only the quotient is rounded.
 - **A float as a bare `numeric`** is its 15 digits in DECIMAL(38,18), so that sums are exact. A product with over 24 places becomes a DOUBLE.
 - **DESC** means NULLS FIRST, but the lookups of latest rows need NULLS LAST. Where the key can have no null, the order is left as that.
-  A nullable key without a condition on it takes the general top-N, which was not timed.
+  Other keys at first lost both quick paths: a mirror had to hold the whole table, and no trip took the statement. Now `Top` ranks nulls first, and skips
+  old row groups only if they have none. A mirror for such a read keeps the rows without a time, and loads them from the files that count any.
+  Keeping them in every mirror would have been simpler, but would cost each a second scan.
 - **Labels** are aliases, given as the statement is parsed. In DuckDB an alias can hide an enclosing block's column, so an expression's subquery gets none.
   A sort key that repeats an item becomes its number, or `ORDER BY ts::date` beside the label `ts` would stop partial aggregation.
 - **Text that is cast, patterns and zones** go through functions in Java, which reuse the port's readers and name their operand once.

@@ -62,6 +62,8 @@ class TripReadsTest {
                 n -> Query.of(
                         "(SELECT _position, wh FROM kinds WHERE k IN ('it''s %d', 'it''s 3', 'no'))".formatted(n)),
                 n -> Query.of("(SELECT ts, id FROM kinds WHERE k = $1 ORDER BY ts DESC, id LIMIT 2)", "it's " + n),
+                n -> Query.of(
+                        "(SELECT id FROM kinds WHERE k = $1 ORDER BY ts DESC NULLS FIRST, id LIMIT 2)", "it's " + n),
                 n -> Query.of("(SELECT count(*), sum(wh) FROM kinds WHERE k = $1)", "it's " + n),
                 n -> Query.of(
                         "(SELECT date_trunc('minute', ts), count(*), max(wh) FROM kinds WHERE ts >= $1 GROUP BY 1)",

@@ -11,7 +11,7 @@ final class Contest {
 
     private final Top top;
     private final Queue<Long> best = new PriorityQueue<>();
-    /** A row of lower rank has lost. A null ranks lowest. */
+    /** A row of lower rank has lost. */
     private long bar = Long.MIN_VALUE;
 
     private long keptRows;
@@ -24,8 +24,8 @@ final class Contest {
         return top;
     }
 
-    boolean isOpenTo(Extent extent) {
-        return top.bestRankIn(extent) >= bar;
+    boolean isOpenTo(Extent extent, boolean hasNulls) {
+        return top.bestRankIn(extent) >= bar || (hasNulls && top.nullsFirst());
     }
 
     /** Whether it has kept far more rows than are wanted, as when they come from the worst to the best. */
@@ -62,6 +62,6 @@ final class Contest {
     }
 
     private long rankOf(Values values, int row) {
-        return values.nulls[row] ? Long.MIN_VALUE : top.rankOf(values.words[row]);
+        return values.nulls[row] ? top.rankOfNull() : top.rankOf(values.words[row]);
     }
 }

@@ -139,15 +139,18 @@ public final class RowFilter {
         return conditions.getFirst().next(named, fromRow, step);
     }
 
-    /** Whether rows may meet the filters, given the extent of each field ID. */
-    public boolean mayMatch(IntFunction<Extent> extents) {
+    /** Whether rows may meet the filters, given the extent of each field ID and whether it may have nulls. */
+    public boolean mayMatch(IntFunction<Extent> extents, IntPredicate hasNulls) {
         for (Condition condition : conditions) {
             if (!condition.overlaps(extents.apply(condition.column().fieldId()))) {
                 return false;
             }
         }
-        return contest == null
-                || contest.isOpenTo(extents.apply(contest.top().by().fieldId()));
+        if (contest == null) {
+            return true;
+        }
+        int ranked = contest.top().by().fieldId();
+        return contest.isOpenTo(extents.apply(ranked), hasNulls.test(ranked));
     }
 
     /** The distinct values that a filter names, in order: whole numbers as they are, and others by {@link Values#hashOf}. */

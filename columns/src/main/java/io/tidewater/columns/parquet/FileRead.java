@@ -38,7 +38,8 @@ public final class FileRead {
         List<Footer.Group> groups = new ArrayList<>();
         List<Piece> indexes = new ArrayList<>();
         for (Footer.Group group : footer.groups) {
-            if (footer.mayMatch(filter, column -> group.chunks.get(column).extent())) {
+            if (footer.mayMatch(
+                    filter, group, column -> group.chunks.get(column).extent())) {
                 groups.add(group);
                 if (group.pages == null) {
                     indexes.add(group.indexBytes());
@@ -135,7 +136,7 @@ public final class FileRead {
     private void addPages(PageRun group, List<PageRun> found) {
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
-            if (group.footer().mayMatch(filter, column -> group.extentOf(column, number))) {
+            if (group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }

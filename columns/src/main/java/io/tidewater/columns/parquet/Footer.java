@@ -47,6 +47,7 @@ public final class Footer {
             boolean compressed,
             Encoding encoding,
             Extent extent,
+            boolean hasNulls,
             Piece offsetIndex,
             @Nullable Piece columnIndex) {}
 
@@ -248,9 +249,12 @@ public final class Footer {
         return 1_000 + groups.size() * (columns.size() * 700 + 5_000);
     }
 
-    /** Whether rows whose columns have these extents may meet a filter. A field that the file lacks is all null. */
-    boolean mayMatch(RowFilter filter, IntFunction<Extent> byColumn) {
-        return filter.mayMatch(byFieldId(byColumn));
+    /** Whether rows of the group whose columns have these extents may meet a filter. A field that the file lacks is all null. */
+    boolean mayMatch(RowFilter filter, Group group, IntFunction<Extent> byColumn) {
+        return filter.mayMatch(byFieldId(byColumn), fieldId -> {
+            int column = indexOf(fieldId);
+            return column < 0 || group.chunks.get(column).hasNulls();
+        });
     }
 
     /** The bounds of a field in all row groups. */
@@ -354,6 +358,7 @@ public final class Footer {
                     metadata.getCodec() == CompressionCodec.ZSTD,
                     metadata.getEncodings().getLast(),
                     ChunkBounds.read(columns.get(chunks.size()).type(), metadata),
+                    metadata.getStatistics().getNull_count() > 0,
                     new Piece(chunk.getOffset_index_offset(), chunk.getOffset_index_length()),
                     chunk.isSetColumn_index_offset()
                             ? new Piece(chunk.getColumn_index_offset(), chunk.getColumn_index_length())

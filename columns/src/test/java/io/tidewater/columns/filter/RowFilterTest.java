@@ -65,7 +65,7 @@ class RowFilterTest {
         }
         RowFilter filter =
                 new RowFilter(wide, List.of(new ColumnFilter(key.fieldId(), 7L, 7L, List.of())), wide, out::add);
-        assertThat(filter.keepTop(new Top(ID, true, 3, wide))).isTrue();
+        assertThat(filter.keepTop(new Top(ID, true, false, 3, wide))).isTrue();
 
         filter.addAll(List.of(new HotBatch(0, 1, rows.build(), 0, 201_000)), () -> {});
         filter.flush();

@@ -23,6 +23,7 @@ final class FilePruner {
     private record Check(int fieldId, Predicate<ColumnBounds> mayMatch) {}
 
     private final List<Check> checks = new ArrayList<>();
+    private final List<Integer> nullFieldIds;
     private final long afterVersion;
     private long firstDay = Long.MIN_VALUE;
     private long lastDay = Long.MAX_VALUE;
@@ -31,6 +32,10 @@ final class FilePruner {
     /** Rows that {@code afterVersion} already held are not wanted. */
     FilePruner(TableDefinition table, List<ColumnFilter> filters, long afterVersion) {
         this.afterVersion = afterVersion;
+        nullFieldIds = filters.stream()
+                .filter(ColumnFilter::onlyNulls)
+                .map(ColumnFilter::fieldId)
+                .toList();
         for (ColumnFilter filter : filters) {
             List<Object> values = Stream.concat(Stream.of(filter.lower(), filter.upper()), filter.anyOf().stream())
                     .filter(Objects::nonNull)
@@ -63,6 +68,12 @@ final class FilePruner {
     boolean mayMatch(FileEntry entry) {
         if (entry.sourceVersion() <= afterVersion) {
             return false;
+        }
+        for (int fieldId : nullFieldIds) {
+            ColumnBounds bounds = Bounds.of(entry.file(), fieldId);
+            if (bounds != null && bounds.nullCount() == 0) {
+                return false;
+            }
         }
         for (Check check : checks) {
             ColumnBounds bounds = Bounds.of(entry.file(), check.fieldId());

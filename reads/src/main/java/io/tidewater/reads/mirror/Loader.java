@@ -49,10 +49,27 @@ final class Loader {
     /** Rows of other shards and earlier times are left out. */
     RowsByKey load(RowLayout layout, Cut cut, long since, Progress progress) {
         RowsByKey rows = new RowsByKey(layout);
-        Extractor extractor = new Extractor(layout);
-        Bytes entries = new Bytes();
+        Subject subject = layout.subject();
+        // The first scan may or may not give rows without a time, so they are left to the second.
+        RowLayout timed = new RowLayout(subject.keepingTimeless(false));
+        long readBytes = add(open(subject, cut, since), timed, since, rows, progress);
+        if (subject.keepsTimeless() && since != Subject.ALWAYS) {
+            add(
+                    openTimeless(subject, cut),
+                    layout,
+                    since,
+                    rows,
+                    (read, kept) -> progress.check(readBytes + read, kept));
+        }
+        return rows;
+    }
+
+    /** Closes the stream, and returns its bytes. */
+    private static long add(BatchStream batches, RowLayout layout, long since, RowsByKey rows, Progress progress) {
         long readBytes = 0;
-        try (BatchStream batches = open(layout.subject(), cut, since)) {
+        try (batches) {
+            Extractor extractor = new Extractor(layout);
+            Bytes entries = new Bytes();
             for (ColumnBatch batch = batches.next(); batch != null; batch = batches.next()) {
                 entries.at = 0;
                 extractor.addMade(batch, since, entries);
@@ -61,7 +78,7 @@ final class Loader {
                 progress.check(readBytes, rows.sizeBytes());
             }
         }
-        return rows;
+        return readBytes;
     }
 
     /** Throws to stop the load. */
@@ -92,6 +109,18 @@ final class Loader {
                 .partials(
                         new Views.Read(table, view, plan, cut, null, filters, Pruning.rowFilters(plan, filters)),
                         deadline);
+    }
+
+    private BatchStream openTimeless(Subject subject, Cut cut) {
+        Column time = subject.columns().get(subject.timeIndex());
+        String sql = "SELECT * FROM scanned WHERE %s IS NULL".formatted(Identifiers.quote(time.name()));
+        ScanRequest request = new ScanRequest(
+                cut,
+                null,
+                subject.columns(),
+                List.of(ColumnFilter.ofNulls(time.fieldId())),
+                new ScanRequest.Fragment("scanned", Statement.of(sql), null, true));
+        return sources.readers().scans().scan(request, Deadline.afterMillis(LOAD_MILLIS));
     }
 
     /** Leaves other shards' rows where they are, if SQL can tell them. */

@@ -165,7 +165,7 @@ public final class Extractor {
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
             kept[count] = row;
-            count += times.words[row] >= since && !times.nulls[row] ? 1 : 0;
+            count += (times.nulls[row] ? subject.keepsTimeless() : times.words[row] >= since) ? 1 : 0;
         }
         return count;
     }

@@ -101,10 +101,10 @@ public final class RowLayout {
         return at - offset;
     }
 
-    /** {@link Subject#ALWAYS} for a row without one. */
+    /** A row without one is the earliest of all, or the latest if the subject keeps those. */
     long timeAt(byte[] bytes, int offset) {
         if (subject.timeIndex() < 0 || (bytes[offset] & 1) != 0) {
-            return Subject.ALWAYS;
+            return subject.keepsTimeless() ? Long.MAX_VALUE : Subject.ALWAYS;
         }
         return widths[0] == 4
                 ? (int) Bytes.INT.get(bytes, offset + maskBytes)

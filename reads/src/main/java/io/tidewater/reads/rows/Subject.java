@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns for a table, with its field IDs
  * @param keyIndex the column that rows are found by, or -1 if all lie together
  * @param timeIndex the column that follows the table's time, or -1
+ * @param keepsTimeless whether rows without a time count as the latest, so that a mirror has them from whenever it starts
  * @param shard it holds only the keys of this one among {@code shardCount}
  */
 public record Subject(
@@ -27,6 +28,7 @@ public record Subject(
         List<Column> columns,
         int keyIndex,
         int timeIndex,
+        boolean keepsTimeless,
         int shard,
         int shardCount) {
     /** A time before all others. A mirror that starts here has every row, even those without a time. */
@@ -35,13 +37,32 @@ public record Subject(
     /** A prime, so that keys which are all multiples of ten or of sixteen still spread. */
     private static final int SPREAD = 1_021;
 
+    public Subject(
+            long tableId,
+            int schemaVersion,
+            long viewId,
+            @Nullable Rollup rollup,
+            List<Column> columns,
+            int keyIndex,
+            int timeIndex,
+            int shard,
+            int shardCount) {
+        this(tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, false, shard, shardCount);
+    }
+
     /** A key is its own word if it is a whole number, and otherwise its hash. */
     public static int shardOf(long keyWord, int shardCount) {
         return shardCount == 1 ? 0 : Math.floorMod(keyWord, SPREAD) % shardCount;
     }
 
     public Subject inShard(int other, int count) {
-        return new Subject(tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, other, count);
+        return new Subject(
+                tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, keepsTimeless, other, count);
+    }
+
+    public Subject keepingTimeless(boolean keeps) {
+        return new Subject(
+                tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, keeps, shard, shardCount);
     }
 
     public boolean hasWholeKey() {

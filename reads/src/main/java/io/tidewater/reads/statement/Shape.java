@@ -72,8 +72,11 @@ public final class Shape {
 
         this.parameterCount = select.parameterCount();
         this.hasDates = select.hasDates();
-        this.subject = subject;
-        this.topic = Topic.of(subject);
+        Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
+        boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
+        this.wantsLatest = latest != null && (!nullsWin || subject.viewId() == 0);
+        this.subject = subject.keepingTimeless(wantsLatest && nullsWin);
+        this.topic = Topic.of(this.subject);
         this.narrowing = conditions.stream()
                 .filter(condition -> isOn(condition.column().fieldId(), subject.keyIndex())
                         || isOn(condition.column().fieldId(), subject.timeIndex()))
@@ -81,7 +84,6 @@ public final class Shape {
         this.steps = steps != null && findsJustTheRows(steps)
                 ? steps.stream().filter(step -> !(step instanceof Step.Filter)).toList()
                 : steps;
-        this.wantsLatest = steps != null && endsWithLatest(steps, subject);
     }
 
     /** Empty unless it is a lookup by the table's key, or a read of a view whose partial rows Java can make. */
@@ -277,29 +279,38 @@ public final class Shape {
         return filter.anyOf().stream().mapToLong(Long.class::cast).min().orElse(Subject.ALWAYS);
     }
 
-    /** Whether the steps only filter, then sort by time with the latest first, and keep the first rows. */
-    private static boolean endsWithLatest(List<Step> steps, Subject subject) {
+    /** No condition holds for a null. */
+    private static boolean mayLackTime(Subject subject, List<Conditions.Condition> conditions) {
+        Column time = subject.columns().get(subject.timeIndex());
+        return time.nullable()
+                && conditions.stream().noneMatch(condition -> condition.column().fieldId() == time.fieldId());
+    }
+
+    /** The sort key, if the steps only filter, then sort by time with the latest first, and keep the first rows. */
+    private static Step.@Nullable SortKey latestFirst(List<Step> steps, Subject subject) {
         int time = subject.timeIndex();
-        boolean sorted = false;
+        Step.SortKey sorted = null;
         for (Step step : steps) {
             int timeBefore = time;
             switch (step) {
                 case Step.Project(List<Column> columns) ->
                     time = indexOf(columns, column -> Step.indexOf(column) == timeBefore);
                 case Step.Sort(List<Step.SortKey> keys) ->
-                    sorted = Step.indexOf(keys.getFirst().column()) == time
-                            && keys.getFirst().descending()
-                            && !keys.getFirst().nullsFirst();
+                    sorted = time >= 0
+                                    && Step.indexOf(keys.getFirst().column()) == time
+                                    && keys.getFirst().descending()
+                            ? keys.getFirst()
+                            : null;
                 case Step.Filter _ -> {}
                 case Step.Group _ -> {
-                    return false;
+                    return null;
                 }
                 case Step.Limit _ -> {
                     return sorted;
                 }
             }
         }
-        return false;
+        return null;
     }
 
     private static boolean isListed(Column column, List<Conditions.Condition> conditions) {

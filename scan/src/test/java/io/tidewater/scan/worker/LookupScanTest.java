@@ -75,7 +75,11 @@ class LookupScanTest extends ScanFixture {
         }
         ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
         ScanRequest.Fragment latest = new ScanRequest.Fragment(
-                "r", Statement.of("SELECT error('unused')"), null, false, new Top(TIME, true, 11, List.of(AMOUNT)));
+                "r",
+                Statement.of("SELECT error('unused')"),
+                null,
+                false,
+                new Top(TIME, true, false, 11, List.of(AMOUNT)));
         Scans.Result result =
                 scan(new ScanRequest(table.cut(), null, List.of(AMOUNT, KEY, TIME), List.of(key), latest));
 
@@ -84,6 +88,30 @@ class LookupScanTest extends ScanFixture {
                 .contains(79, 78, 77, 76, 75, 74, 72, 71, 70, 69, 68)
                 .doesNotContain(67);
         assertThat(result.statistics().cold().rows()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    void whenNullsComeFirstOnlyTheOldFilesThatHaveThemAreRead() {
+        for (int file = 0; file < 8; file++) {
+            BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+            for (int row = 10 * file; row < 10 * file + 10; row++) {
+                rows.addRow(7L, row == 13 ? null : Instant.ofEpochSecond(row), row, "");
+            }
+            table.append(0, rows.buildForWrite());
+            table.seal("n1");
+        }
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        ScanRequest.Fragment latest = new ScanRequest.Fragment(
+                "r",
+                Statement.of("SELECT error('unused')"),
+                null,
+                false,
+                new Top(TIME, true, true, 3, List.of(AMOUNT)));
+        Scans.Result result =
+                scan(new ScanRequest(table.cut(), null, List.of(AMOUNT, KEY, TIME), List.of(key), latest));
+
+        assertThat(Results.rowsOf(result.drain())).extracting(List::getFirst).contains(13, 79, 78);
+        assertThat(result.statistics().cold().rows()).isLessThanOrEqualTo(20);
     }
 
     @Test

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lower inclusive, or null for no limit
  * @param anyOf if not empty, the value is one of these
+ * @param onlyNulls whether the value is null. Such a filter names no values, and only files are skipped by it
  */
 public record ColumnFilter(
-        int fieldId, @Nullable Object lower, @Nullable Object upper, List<Object> anyOf) {
+        int fieldId, @Nullable Object lower, @Nullable Object upper, List<Object> anyOf, boolean onlyNulls) {
     public ColumnFilter {
         lower = lower == null ? null : widen(lower);
         upper = upper == null ? null : widen(upper);
@@ -20,6 +21,14 @@ public record ColumnFilter(
             values[index] = widen(values[index]);
         }
         anyOf = List.of(values);
+    }
+
+    public ColumnFilter(int fieldId, @Nullable Object lower, @Nullable Object upper, List<Object> anyOf) {
+        this(fieldId, lower, upper, anyOf, false);
+    }
+
+    public static ColumnFilter ofNulls(int fieldId) {
+        return new ColumnFilter(fieldId, null, null, List.of(), true);
     }
 
     /** Small numbers come off the wire as Integer. */

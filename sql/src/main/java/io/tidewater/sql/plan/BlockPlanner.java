@@ -259,7 +259,7 @@ final class BlockPlanner {
             NotPushable.unless(!keys.isEmpty() && indexed.isAllConditions());
             Column by = indexed.rankedColumn(keys.getFirst(), name -> field(indexed.source(), name));
             Read.Ranking ranking =
-                    new Read.Ranking(count, limit.offset(), by, keys.getFirst().descending(), keys.size() > 1);
+                    new Read.Ranking(count, limit.offset(), by, keys.getFirst().descending(), false, keys.size() > 1);
             return block.withBody(
                     select.withFrom(filtered(search(table, indexed, null, ranking), table, indexed.rest())));
         }
@@ -276,10 +276,11 @@ final class BlockPlanner {
     private static Read.@Nullable Ranking rankingOf(
             List<Order> keys, Query.Limit limit, Expr count, Source.Table source) {
         Order first = keys.getFirst();
-        return first.value() instanceof Expr.Name name && !first.nullsFirst()
+        return first.value() instanceof Expr.Name name
                 ? field(source, name)
                         .filter(column -> Values.isIntegral(column.type()))
-                        .map(by -> new Read.Ranking(count, limit.offset(), by, first.descending(), keys.size() > 1))
+                        .map(by -> new Read.Ranking(
+                                count, limit.offset(), by, first.descending(), first.nullsFirst(), keys.size() > 1))
                         .orElse(null)
                 : null;
     }

@@ -111,7 +111,13 @@ public sealed interface Read {
     }
 
     /** A LIMIT, OFFSET and first sort key, which for a search's indexed text is its score. */
-    record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending, boolean hasMoreKeys) {}
+    record Ranking(
+            Expr count,
+            @Nullable Expr offset,
+            Column by,
+            boolean descending,
+            boolean nullsFirst,
+            boolean hasMoreKeys) {}
 
     /**
      * A view's partial rows.

@@ -100,6 +100,7 @@ final class Requests {
                 : new Top(
                         written.by(),
                         written.descending(),
+                        written.nullsFirst(),
                         ranking.count(),
                         scan.fields().subList(0, fragment.columns().size()));
     }
