@@ -1,31 +1,28 @@
 package io.tidewater.core.batch;
 
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.Month;
-import java.time.Year;
 
 /**
  * Reads and writes ISO 8601 dates and times. It is here because {@code DateTimeFormatter} costs more for each
  * value than the whole rest of a row.
  */
 public final class IsoTime {
-    private final char[] text;
-    private final int end;
-    private int next;
+    private static final int DATE_LENGTH = "2027-01-05".length();
 
-    private IsoTime(char[] text, int start, int end) {
-        this.text = text;
-        this.next = start;
-        this.end = end;
-    }
+    private IsoTime() {}
 
     /** Days since 1970 of {@code 2027-01-05}. */
     static int parseDate(char[] text, int start, int end) {
-        IsoTime reader = new IsoTime(text, start, end);
-        long day = reader.date();
-        reader.require(reader.next == end);
-        return (int) day;
+        require(end - start == DATE_LENGTH && text[start + 4] == '-' && text[start + 7] == '-');
+        int year = twoDigits(text, start, 99) * 100 + twoDigits(text, start + 2, 99);
+        try {
+            return (int) LocalDate.of(year, twoDigits(text, start + 5, 12), twoDigits(text, start + 8, 31))
+                    .toEpochDay();
+        } catch (DateTimeException e) {
+            throw new IllegalArgumentException(e);
+        }
     }
 
     /**
@@ -33,13 +30,28 @@ public final class IsoTime {
      * the time is UTC, and digits beyond the microsecond are dropped.
      */
     public static long parseTimestamp(char[] text, int start, int end) {
-        IsoTime reader = new IsoTime(text, start, end);
-        long micros = reader.date() * 86_400_000_000L;
-        if (reader.skip('T') || reader.skip(' ') || reader.skip('t')) {
-            micros += reader.timeMicros() - reader.offsetSeconds() * 1_000_000L;
+        int next = Math.min(start + DATE_LENGTH, end);
+        long seconds = parseDate(text, start, next) * 86_400L;
+        if (next == end) {
+            return seconds * 1_000_000;
         }
-        reader.require(reader.next == end);
-        return micros;
+        require(end - next >= 6
+                && (text[next] == 'T' || text[next] == ' ' || text[next] == 't')
+                && text[next + 3] == ':');
+        seconds += twoDigits(text, next + 1, 23) * 3_600L + twoDigits(text, next + 4, 59) * 60L;
+        next += 6;
+        long fraction = 0;
+        if (end - next >= 3 && text[next] == ':') {
+            seconds += twoDigits(text, next + 1, 59);
+            next += 3;
+            if (end - next >= 2 && text[next] == '.' && isDigit(text[next + 1])) {
+                next++;
+                for (int weight = 100_000; next < end && isDigit(text[next]); weight /= 10) {
+                    fraction += (long) weight * (text[next++] - '0');
+                }
+            }
+        }
+        return (seconds - offsetSeconds(text, next, end)) * 1_000_000 + fraction;
     }
 
     /** As {@code DateTimeFormatter.ISO_LOCAL_DATE_TIME} writes it: always with seconds, and no zeros after them. */
@@ -55,67 +67,29 @@ public final class IsoTime {
         return text.substring(0, end);
     }
 
-    private long date() {
-        int year = digits(4, 9999);
-        require(skip('-'));
-        int month = digits(2, 12);
-        require(month > 0 && skip('-'));
-        int day = digits(2, Month.of(month).length(Year.isLeap(year)));
-        require(day > 0);
-        return LocalDate.of(year, month, day).toEpochDay();
-    }
-
-    private long timeMicros() {
-        long seconds = digits(2, 23) * 3_600L;
-        require(skip(':'));
-        seconds += digits(2, 59) * 60L;
-        long fraction = 0;
-        if (skip(':')) {
-            seconds += digits(2, 59);
-            if (skip('.')) {
-                require(atDigit());
-                for (int weight = 100_000; atDigit(); weight /= 10) {
-                    fraction += (long) weight * (text[next++] - '0');
-                }
-            }
-        }
-        return seconds * 1_000_000 + fraction;
-    }
-
-    private int offsetSeconds() {
-        if (next == end || skip('Z') || skip('z')) {
+    /** Of nothing, {@code Z}, {@code +01}, {@code +0130} or {@code +01:30}. */
+    private static int offsetSeconds(char[] text, int start, int end) {
+        int length = end - start;
+        if (length == 0 || (length == 1 && (text[start] == 'Z' || text[start] == 'z'))) {
             return 0;
         }
-        int sign = skip('-') ? -1 : 1;
-        require(sign < 0 || skip('+'));
-        int seconds = digits(2, 18) * 3_600;
-        if (skip(':') || atDigit()) {
-            seconds += digits(2, 59) * 60;
-        }
-        return sign * seconds;
+        require(text[start] == '+' || text[start] == '-');
+        require(length == 3 || length == 5 || (length == 6 && text[start + 3] == ':'));
+        int seconds = twoDigits(text, start + 1, 18) * 3_600 + (length == 3 ? 0 : twoDigits(text, end - 2, 59) * 60);
+        return text[start] == '-' ? -seconds : seconds;
     }
 
-    private int digits(int count, int max) {
-        int value = 0;
-        for (int index = 0; index < count; index++) {
-            require(atDigit());
-            value = value * 10 + text[next++] - '0';
-        }
-        require(value <= max);
+    private static int twoDigits(char[] text, int start, int max) {
+        int value = (text[start] - '0') * 10 + text[start + 1] - '0';
+        require(isDigit(text[start]) && isDigit(text[start + 1]) && value <= max);
         return value;
     }
 
-    private boolean atDigit() {
-        return next < end && text[next] >= '0' && text[next] <= '9';
+    private static boolean isDigit(char next) {
+        return next >= '0' && next <= '9';
     }
 
-    private boolean skip(char wanted) {
-        boolean found = next < end && text[next] == wanted;
-        next += found ? 1 : 0;
-        return found;
-    }
-
-    private void require(boolean holds) {
+    private static void require(boolean holds) {
         if (!holds) {
             throw new IllegalArgumentException();
         }

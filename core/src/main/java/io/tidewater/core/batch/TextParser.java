@@ -30,11 +30,14 @@ public final class TextParser {
         while (type.kind() != ColumnType.Kind.TEXT && start < end && text[end - 1] <= ' ') {
             end--;
         }
+        if (ShortNumbers.add(column, text, start, end)) {
+            return;
+        }
         try {
             switch (type.kind()) {
                 case BOOLEAN -> column.addBoolean(parseBoolean(new String(text, start, end - start)));
-                case INTEGER -> column.addInt(Math.toIntExact(parseWhole(text, start, end)));
-                case BIGINT -> column.addLong(parseWhole(text, start, end));
+                case INTEGER -> column.addInt(parseExact(text, start, end).intValueExact());
+                case BIGINT -> column.addLong(parseExact(text, start, end).longValueExact());
                 case REAL -> column.addFloat((float) parseFloating(text, start, end, true));
                 case DOUBLE -> column.addDouble(parseFloating(text, start, end, false));
                 case DECIMAL -> column.add(parseExact(text, start, end));
@@ -68,20 +71,6 @@ public final class TextParser {
             case "false", "f", "0" -> false;
             default -> throw new IllegalArgumentException();
         };
-    }
-
-    private static long parseWhole(char[] text, int start, int end) {
-        int first = start < end && text[start] == '-' ? start + 1 : start;
-        long value = 0;
-        int next = first;
-        for (; next < end && next - first < 18 && text[next] >= '0' && text[next] <= '9'; next++) {
-            value = value * 10 + text[next] - '0';
-        }
-        if (next < end || next == first) {
-            // Also 19 digits, and whole numbers that are written as 7.0 or 1e3.
-            return parseExact(text, start, end).longValueExact();
-        }
-        return first > start ? -value : value;
     }
 
     private static BigDecimal parseExact(char[] text, int start, int end) {
