@@ -78,6 +78,8 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
             begun |= next > ' ';
         }
         text.reset();
+        // While the long mark stands, the reader's next refill makes a buffer of that length.
+        text.mark(0);
         return separator;
     }
 
