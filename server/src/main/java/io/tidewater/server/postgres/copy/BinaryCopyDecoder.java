@@ -27,10 +27,12 @@ final class BinaryCopyDecoder extends CopyRows {
 
     private final List<PostgresType> types;
 
-    /** It collects the part that is being read, and its limit is that part's size. */
-    private ByteBuffer buffer = ByteBuffer.allocate(256).limit(CopyFormat.BINARY_HEADER.length);
+    /** It collects a part that is cut between messages. Any other is read where it lies. */
+    private ByteBuffer buffer = ByteBuffer.allocate(256);
 
     private Part part = Part.HEADER;
+    private int partBytes = CopyFormat.BINARY_HEADER.length;
+    private int collectedBytes;
     private int fieldIndex;
 
     BinaryCopyDecoder(Schema schema, List<String> names, LongConsumer memory) {
@@ -43,21 +45,28 @@ final class BinaryCopyDecoder extends CopyRows {
 
     @Override
     void read(ByteBuffer data) {
+        int at = data.position();
         while (true) {
-            int count = Math.min(data.remaining(), buffer.remaining());
-            buffer.put(buffer.position(), data, data.position(), count).position(buffer.position() + count);
-            data.position(data.position() + count);
-            if (buffer.hasRemaining()) {
-                return;
+            int count = Math.min(data.limit() - at, partBytes - collectedBytes);
+            if (count == partBytes) {
+                take(data, at);
+            } else {
+                buffer.put(collectedBytes, data, at, count);
+                collectedBytes += count;
+                if (collectedBytes < partBytes) {
+                    return;
+                }
+                collectedBytes = 0;
+                take(buffer, 0);
             }
-            take(buffer.flip());
+            at += count;
         }
     }
 
     /** As in PostgreSQL, the last count may be left out, which pgx does. */
     @Override
     void endData() {
-        if (buffer.position() > 0 || (part != Part.END && part != Part.FIELD_COUNT)) {
+        if (collectedBytes > 0 || (part != Part.END && part != Part.FIELD_COUNT)) {
             throw malformed("the binary data is cut short");
         }
         buffer = ByteBuffer.allocate(0);
@@ -68,12 +77,12 @@ final class BinaryCopyDecoder extends CopyRows {
         return buffer.capacity();
     }
 
-    private void take(ByteBuffer whole) {
+    private void take(ByteBuffer bytes, int start) {
         switch (part) {
-            case HEADER -> takeHeader(whole);
+            case HEADER -> takeHeader(bytes.slice(start, partBytes));
             case HEADER_EXTENSION -> expect(Part.FIELD_COUNT, Short.BYTES);
             case FIELD_COUNT -> {
-                int count = whole.getShort();
+                int count = bytes.getShort(start);
                 if (count == -1) {
                     expect(Part.END, 1);
                 } else if (count == columns.size()) {
@@ -83,7 +92,7 @@ final class BinaryCopyDecoder extends CopyRows {
                 }
             }
             case LENGTH -> {
-                int length = whole.getInt();
+                int length = bytes.getInt(start);
                 if (length == -1) {
                     columns.get(fieldIndex).addNull();
                     endField();
@@ -92,7 +101,7 @@ final class BinaryCopyDecoder extends CopyRows {
                 }
             }
             case VALUE -> {
-                addValue(columns.get(fieldIndex), types.get(fieldIndex), whole);
+                addValue(columns.get(fieldIndex), types.get(fieldIndex), bytes, start);
                 endField();
             }
             case END -> throw malformed("more follows the mark that ends the rows");
@@ -108,9 +117,9 @@ final class BinaryCopyDecoder extends CopyRows {
         expect(Part.HEADER_EXTENSION, header.getInt(fixedBytes + Short.BYTES));
     }
 
-    private void addValue(ColumnBuilder column, PostgresType type, ByteBuffer bytes) {
+    private void addValue(ColumnBuilder column, PostgresType type, ByteBuffer bytes, int start) {
         try {
-            column.add(BinaryFormat.read(type, bytes));
+            BinaryFormat.readInto(column, type, bytes, start, partBytes);
         } catch (IllegalArgumentException | PostgresException _) {
             throw rows.invalidValue(
                     column,
@@ -120,8 +129,8 @@ final class BinaryCopyDecoder extends CopyRows {
     }
 
     private void endField() {
-        fieldIndex = (fieldIndex + 1) % columns.size();
-        if (fieldIndex == 0) {
+        if (++fieldIndex == columns.size()) {
+            fieldIndex = 0;
             rows.endRow();
             expect(Part.FIELD_COUNT, Short.BYTES);
         } else {
@@ -141,7 +150,7 @@ final class BinaryCopyDecoder extends CopyRows {
             tellMemory(4L * sizeBytes);
             buffer = ByteBuffer.allocate(sizeBytes);
         }
-        buffer.clear().limit(sizeBytes);
+        partBytes = sizeBytes;
         part = next;
     }
 }

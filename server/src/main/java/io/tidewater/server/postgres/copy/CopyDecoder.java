@@ -26,10 +26,16 @@ final class CopyDecoder extends CopyRows {
     private final CopyFormat format;
     private final byte[] nullBytes;
 
+    /** By byte, whether it can end a field or begin a quote or an escape. */
+    private final boolean[] isSpecial = new boolean[256];
+
     /** The current field as it was sent. */
     private byte[] field = new byte[256];
 
+    /** A field that is neither marked nor beyond ASCII is here as well, as far as there is room. */
     private char[] characters = new char[256];
+
+    private boolean beyondAscii;
     private int length;
     private int fieldIndex;
     /** Whether the field has a quote or a backslash to remove. */
@@ -48,13 +54,45 @@ final class CopyDecoder extends CopyRows {
         this.format = format;
         nullBytes = format.nullText().getBytes(UTF_8);
         inHeader = format.header() != CopyFormat.Header.NONE;
+        for (char special : new char[] {'\n', '\r', format.delimiter(), format.csv() ? format.quote() : '\\'}) {
+            isSpecial[special] = true;
+        }
     }
 
     @Override
     void read(ByteBuffer data) {
-        while (data.hasRemaining()) {
-            add(data.get());
+        byte[] bytes = data.array();
+        int end = data.arrayOffset() + data.limit();
+        int at = data.arrayOffset() + data.position();
+        while (at < end) {
+            if (!afterReturn && !ended && (!literal || format.csv())) {
+                at = addOrdinary(bytes, at, end);
+            }
+            if (at < end) {
+                add(bytes[at++]);
+            }
         }
+    }
+
+    /** Takes the bytes that only lengthen the field, and returns where they end. */
+    private int addOrdinary(byte[] bytes, int start, int end) {
+        int filled = length;
+        int seen = 0;
+        int at = start;
+        for (; at < end && !isSpecial[bytes[at] & 0xFF]; at++, filled++) {
+            if (filled == field.length) {
+                grow();
+            }
+            byte next = bytes[at];
+            seen |= next;
+            field[filled] = next;
+            if (filled < characters.length) {
+                characters[filled] = (char) next;
+            }
+        }
+        beyondAscii |= seen < 0;
+        length = filled;
+        return at;
     }
 
     @Override
@@ -102,16 +140,20 @@ final class CopyDecoder extends CopyRows {
             if (length == field.length) {
                 grow();
             }
+            if (length < characters.length) {
+                characters[length] = (char) next;
+            }
+            beyondAscii |= next < 0;
             field[length++] = next;
         }
     }
 
     private void grow() {
-        if (length >= ColumnBatch.MAX_WRITE_BYTES) {
+        if (field.length >= ColumnBatch.MAX_WRITE_BYTES) {
             throw tooLarge();
         }
-        tellMemory(3L * length + (long) Character.BYTES * characters.length);
-        field = Arrays.copyOf(field, 2 * length);
+        tellMemory(3L * field.length + (long) Character.BYTES * characters.length);
+        field = Arrays.copyOf(field, 2 * field.length);
     }
 
     private void endLine() {
@@ -145,6 +187,7 @@ final class CopyDecoder extends CopyRows {
         fieldIndex++;
         length = 0;
         marked = false;
+        beyondAscii = false;
     }
 
     private void addValue(ColumnBuilder column) {
@@ -181,11 +224,14 @@ final class CopyDecoder extends CopyRows {
     }
 
     private boolean fieldIs(byte[] text) {
-        return Arrays.equals(field, 0, length, text, 0, text.length);
+        return length == text.length && Arrays.equals(field, 0, length, text, 0, text.length);
     }
 
     /** Puts the field's value into {@link #characters}, and returns its length. */
     private int decode() {
+        if (!marked && !beyondAscii && length <= characters.length) {
+            return length;
+        }
         if (marked) {
             length = format.csv() ? unquote() : unescape();
         }

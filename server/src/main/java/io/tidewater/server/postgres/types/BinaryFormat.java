@@ -1,6 +1,7 @@
 package io.tidewater.server.postgres.types;
 
 import io.netty.buffer.ByteBuf;
+import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.postgres.wire.Message;
@@ -91,6 +92,33 @@ public final class BinaryFormat {
         } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException | DateTimeException _) {
             throw SqlState.INVALID_BINARY.error("A parameter is not a binary " + type.displayName());
         }
+    }
+
+    /**
+     * Adds a value to a column of its type, as {@link #read} reads it. The usual types need no object on the way.
+     *
+     * @throws IllegalArgumentException if the column cannot hold it
+     */
+    public static void readInto(ColumnBuilder column, PostgresType type, ByteBuffer in, int start, int length) {
+        if (type == PostgresType.INT4 && length == Integer.BYTES) {
+            column.addInt(in.getInt(start));
+        } else if (type == PostgresType.INT8 && length == Long.BYTES) {
+            column.addLong(in.getLong(start));
+        } else if (type == PostgresType.FLOAT4 && length == Float.BYTES) {
+            column.addFloat(in.getFloat(start));
+        } else if (type == PostgresType.FLOAT8 && length == Double.BYTES) {
+            column.addDouble(in.getDouble(start));
+        } else if ((type == PostgresType.TIMESTAMP || type == PostgresType.TIMESTAMPTZ)
+                && length == Long.BYTES
+                && isFarFromInfinity(in.getLong(start))) {
+            column.addLong(in.getLong(start) + EPOCH_MICROS);
+        } else {
+            column.add(read(type, in.slice(start, length)));
+        }
+    }
+
+    private static boolean isFarFromInfinity(long micros) {
+        return micros > Long.MIN_VALUE / 2 && micros < Long.MAX_VALUE / 2;
     }
 
     private static long rebase(long value, long epoch, long infinity) {

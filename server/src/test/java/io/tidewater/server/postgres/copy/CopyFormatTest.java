@@ -23,6 +23,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyFormatTest {
     private static final List<Column> COLUMNS = List.of(
@@ -82,8 +84,9 @@ class CopyFormatTest {
         assertThatThrownBy(() -> texts(Map.of("on_error", "ignore"), "")).hasMessageContaining("on_error");
     }
 
-    @Test
-    void binaryRowsAreReadHoweverTheyAreCutAndNeverInPart() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 11, 100_000})
+    void binaryRowsAreReadHoweverTheyAreCutAndNeverInPart(int pieceBytes) {
         CopyFormat format = CopyFormat.of(Map.of("format", "binary"));
         ColumnBatch batch = randomRows(new Random(1));
         ColumnVector[] vectors =
@@ -100,8 +103,8 @@ class CopyFormatTest {
         data.writeShort(-1).writeByte(0);
         IntFunction<ColumnBatch> readUpTo = end -> {
             CopyRows decoder = CopyRows.of(new Schema(1, COLUMNS, 6), List.of(), format, _ -> {});
-            for (int start = 0; start < end; start += 3) {
-                decoder.add(data.nioBuffer(start, Math.min(3, end - start)));
+            for (int start = 0; start < end; start += pieceBytes) {
+                decoder.add(data.nioBuffer(start, Math.min(pieceBytes, end - start)));
             }
             return decoder.finish().orElseThrow();
         };
