@@ -22,12 +22,14 @@ final class S3Handler implements HttpHandler {
     private final StoreServer.Options options;
     private final Operations operations;
     private final Bandwidth link;
+    private final RequestCounts counts;
     private final Executor executor;
 
-    S3Handler(StoreServer.Options options, Operations operations, Bandwidth link, Executor executor) {
+    S3Handler(StoreServer.Options options, Operations operations, Bandwidth link, RequestCounts counts, Executor executor) {
         this.options = options;
         this.operations = operations;
         this.link = link;
+        this.counts = counts;
         this.executor = executor;
     }
 
@@ -74,6 +76,7 @@ final class S3Handler implements HttpHandler {
 
     private Reply perform(Request request, InputStream body, Fate fate) throws IOException {
         Signature signature = Signature.verify(request, options.accessKey(), options.secretKey());
+        counts.add(request);
         if (fate == Fate.THROTTLED) {
             throw new S3Error(503, "SlowDown", "Please reduce your request rate");
         }

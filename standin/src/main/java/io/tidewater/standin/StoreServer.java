@@ -61,9 +61,12 @@ public final class StoreServer implements AutoCloseable {
             throw new IOException("Cannot listen on %s: %s".formatted(options.address(), e.getMessage()), e);
         }
         server.setExecutor(executor);
+        RequestCounts counts = new RequestCounts();
         server.createContext(
-                "/", new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, executor));
-        server.createContext("/_faults", new FaultsHandler(link, options));
+                "/", new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, counts, executor));
+        ControlHandler control = new ControlHandler(link, counts, options);
+        server.createContext("/_faults", control);
+        server.createContext("/_requests", control);
         server.start();
     }
 

@@ -105,6 +105,17 @@ class FaultsTest extends StoreFixture {
         assertThat(send("PUT /tidewater/a", LOOPBACK, "x")).startsWith("HTTP/1.1 403");
     }
 
+    @Test
+    void requestsAreCountedByVerbAndShapeOfKey() throws IOException {
+        put("tables/00ff/data/ab/01-2c_0-n1.parquet", "x");
+        put("tables/0100/data/07/02-3d_1-n2.parquet", "y");
+        keys();
+        assertThat(send("GET /_requests", LOOPBACK, ""))
+                .contains("\n1 LIST \n")
+                .endsWith("\n2 PUT tables/*/data/*/*-*-*.parquet\n");
+        assertThat(send("GET /_requests", "Host: pages.example\r\n", "")).startsWith("HTTP/1.1 403");
+    }
+
     private void setFaults(String json) throws IOException {
         assertThat(send("PUT /_faults", LOOPBACK, json)).startsWith("HTTP/1.1 200");
     }

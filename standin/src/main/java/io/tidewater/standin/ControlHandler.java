@@ -11,17 +11,19 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@code GET} and {@code PUT /_faults}. No fault applies to these. */
-final class FaultsHandler implements HttpHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(FaultsHandler.class);
+/** {@code GET} and {@code PUT /_faults}, and {@code GET /_requests}. No fault applies to these. */
+final class ControlHandler implements HttpHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlHandler.class);
     private static final int MAX_BODY_BYTES = 16 << 10;
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
 
     private final Bandwidth link;
+    private final RequestCounts counts;
     private final StoreServer.Options options;
 
-    FaultsHandler(Bandwidth link, StoreServer.Options options) {
+    ControlHandler(Bandwidth link, RequestCounts counts, StoreServer.Options options) {
         this.link = link;
+        this.counts = counts;
         this.options = options;
     }
 
@@ -36,6 +38,9 @@ final class FaultsHandler implements HttpHandler {
     private Reply answer(HttpExchange exchange) throws IOException {
         if (!isAllowed(exchange.getRequestHeaders())) {
             return refusal(403, "Send the store's secret key as 'Authorization: Bearer KEY'");
+        }
+        if (exchange.getRequestURI().getPath().equals("/_requests")) {
+            return Reply.of(200, "text/plain; charset=utf-8", counts.toText().getBytes(UTF_8));
         }
         if (exchange.getRequestMethod().equals("PUT")) {
             try {
