@@ -64,6 +64,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final Object keeping = new Object();
 
     private volatile Map<Long, Table> tables = Map.of();
+    private volatile int stageCount;
     private ClusterState applied = ClusterState.UNKNOWN;
     private boolean isSweeper;
     private boolean closed;
@@ -76,7 +77,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         Background background = parts.node().background();
 
         Slabs slabs = new Slabs(parts.node().bytesFor(MemoryShare.UNSAVED_PIECES));
-        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, workers);
+        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, workers, () -> stageCount);
         this.trimming = background
                 .task(
                         "Freeing the memory of pieces",
@@ -145,6 +146,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         Map<Long, Table> now = new HashMap<>();
         state.tables().forEach((id, placement) -> now.put(id, update(before.get(id), placement)));
         tables = now;
+        stageCount = now.values().stream().mapToInt(table -> table.stages.size()).sum();
         boolean dropped = false;
         for (Table old : before.values()) {
             Map<Long, Derivation> kept = stagesOf(old.placement.definition().id());

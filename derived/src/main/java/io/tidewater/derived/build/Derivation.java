@@ -44,6 +44,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /** While some durable rows are not saved, every node asks this often for news of the manifest. */
     private static final long REFRESH_MILLIS = 5_000;
 
+    private static final int REFRESHES_PER_PATIENCE = 8;
+
     /** A read needs no turn for this share of the hot rows that it may take. */
     private static final int FREE_TAIL_DIVISOR = 16;
 
@@ -347,9 +349,10 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private long refresh() {
         reloadManifest();
         long[] durable = parts.catalog().knownBoundary(id.tableId());
-        boolean isAllSaved = durable == null
-                || PositionRanges.between(state.manifest().boundary(), durable).isEmpty();
-        return isAllSaved ? Task.SLEEP : 0;
+        PositionRanges unsaved = durable == null
+                ? PositionRanges.EMPTY
+                : PositionRanges.between(state.manifest().boundary(), durable);
+        return unsaved.isEmpty() ? Task.SLEEP : keeper.patienceMillis(unsaved) / REFRESHES_PER_PATIENCE;
     }
 
     public Manifest commit(Edit edit) {
@@ -402,7 +405,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private void append(Piece piece, boolean fillsGaps) {
         state.append(piece, fillsGaps, System.nanoTime());
         onAdvance.run();
-        shortening.wake();
+        if (state.links().size() > MergePolicy.SHORT_CHAIN) {
+            shortening.wake();
+        }
         saving.wake();
     }
 

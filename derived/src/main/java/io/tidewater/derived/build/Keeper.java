@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +45,15 @@ public final class Keeper {
     /** So a successor makes again in a fraction of a second what a node of a large cluster had not saved. */
     private static final int SAVES_PER_BACKFILL_STEP = 8;
 
-    /** What a keeper shares with the stages beside it. */
-    public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Workers workers) {}
+    /** What a keeper shares with the stages beside it, and how many there are. */
+    public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Workers workers, IntSupplier stageCount) {}
 
     private final StageId id;
     private final PieceKind kind;
     private final Neighbours parts;
     private final SavedPieces saved;
     private final Workers workers;
+    private final IntSupplier stageCount;
     private final DerivationState state;
     private final PieceMaker maker;
     private final History history;
@@ -77,6 +80,7 @@ public final class Keeper {
         this.parts = shared.parts;
         this.saved = shared.saved;
         this.workers = shared.workers;
+        this.stageCount = shared.stageCount;
         this.state = state;
         this.maker = maker;
         this.history = history;
@@ -106,6 +110,10 @@ public final class Keeper {
 
     /** Saves only durable rows: a restore from the store loses the others, and a piece could not give them up. */
     long save() throws IOException {
+        long putOffNanos = policy.nanosToPutOff(durableLinks(), state.era(), stageCount.getAsInt(), System.nanoTime());
+        if (putOffNanos > 0) {
+            return TimeUnit.NANOSECONDS.toMillis(putOffNanos) + 1;
+        }
         List<Chain.Link> run = beginSaving();
         try {
             if (run.isEmpty()) {
@@ -121,6 +129,13 @@ public final class Keeper {
         } finally {
             endSaving();
         }
+    }
+
+    /** How long the nodes may put off saving these rows, beyond the usual time. */
+    long patienceMillis(PositionRanges unsaved) {
+        return Backlog.rowsAtLeast(unsaved) > MergePolicy.FEW_ROWS
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(policy.patienceNanos(stageCount.getAsInt()));
     }
 
     private synchronized List<Chain.Link> beginSaving() {

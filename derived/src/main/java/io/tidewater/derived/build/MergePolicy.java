@@ -22,7 +22,7 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
     private static final int LEADERS_PER_INTERVAL = 20;
 
     private static final int CHAIN_FAN_IN = 10;
-    private static final int SHORT_CHAIN = 24;
+    static final int SHORT_CHAIN = 24;
 
     /** Large pieces are pruned by block, so a read gains little from merging them before they are saved. */
     private static final long CHEAP_MERGE_BYTES = 4 << 20;
@@ -31,6 +31,33 @@ record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullByt
     private static final int SAVED_FAN_IN = 6;
 
     private static final long FIRST_TIER_BYTES = 64 << 10;
+
+    /** Up to this many rows take about as long to read again as a saved piece does to open. */
+    static final long FEW_ROWS = 4_096;
+
+    /** With more stages than these, few rows wait longer in proportion. See journal/many-tables.md. */
+    private static final int STAGES_PER_INTERVAL = 16;
+
+    private static final int MAX_INTERVALS = 30;
+
+    /** How long few rows wait to be saved on a node with this many views and indexes. It is 0 if no longer than others do. */
+    long patienceNanos(int stages) {
+        int intervals = Math.min(MAX_INTERVALS, Math.ceilDiv(stages, STAGES_PER_INTERVAL));
+        return intervals > 1 ? intervals * saveNanos : 0;
+    }
+
+    /** How much longer these links are too small to be worth a save. Those from before a move never are. */
+    long nanosToPutOff(List<Chain.Link> durable, long era, int stages, long nowNanos) {
+        long patienceNanos = patienceNanos(stages);
+        if (patienceNanos == 0
+                || durable.isEmpty()
+                || durable.stream().anyMatch(link -> link.series().era() != era)
+                || Chain.sizeBytes(durable) > FIRST_TIER_BYTES
+                || Backlog.rowsAtLeast(Chain.rangesOf(durable)) > FEW_ROWS) {
+            return 0;
+        }
+        return Math.max(0, patienceNanos - (nowNanos - durable.getFirst().firstNanos()));
+    }
 
     /**
      * The links that should now be saved as one piece; often none.

@@ -12,7 +12,7 @@ public final class StageSettings {
     public static final Setting<Long> SAVE_INTERVAL = Setting.millis(
             "view.save_interval",
             "10s",
-            "How long a node keeps new pieces of a view or search index before it saves those with durable rows to the store. In a cluster of over 20 nodes, those with few rows wait longer by themselves.");
+            "How long a node keeps new pieces of a view or search index before it saves those with durable rows to the store. With over 20 nodes, or over 16 views and indexes, those with few rows wait longer by themselves.");
     public static final Setting<Long> DELETE_AFTER = Setting.millis(
             "view.delete_after",
             "45s",

@@ -63,6 +63,21 @@ class ChainTest {
     }
 
     @Test
+    void fewRowsWaitLongerAmongManyStagesButNotAfterAMove() {
+        chain.append(piece(0, 0, 5), LIVE, 0);
+        assertThat(policy.nanosToPutOff(chain.links(), 0, 16, 1)).isZero();
+        assertThat(policy.nanosToPutOff(chain.links(), 0, 160, SAVE_AFTER)).isEqualTo(9 * SAVE_AFTER);
+        assertThat(policy.nanosToPutOff(chain.links(), 0, 5_000, 30 * SAVE_AFTER - 1))
+                .isOne();
+        assertThat(policy.nanosToPutOff(chain.links(), 0, 5_000, 31 * SAVE_AFTER))
+                .isZero();
+        assertThat(policy.nanosToPutOff(chain.links(), 1, 160, 1)).isZero();
+
+        chain.append(piece(0, 5, MergePolicy.FEW_ROWS + 1), LIVE, 0);
+        assertThat(policy.nanosToPutOff(chain.links(), 0, 160, 1)).isZero();
+    }
+
+    @Test
     void savesOnlyDurableRowsAndStaysShort() {
         long[] durable = {0, 0};
         long saved = 0;
