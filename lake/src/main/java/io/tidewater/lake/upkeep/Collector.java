@@ -18,6 +18,9 @@ import java.util.stream.Gatherers;
 final class Collector implements AutoCloseable {
     private static final int KEYS_PER_DELETE = 1_000;
 
+    /** A deletion takes three requests however few its keys, so a trickle's garbage waits for this many: some five commits' worth. */
+    private static final int MIN_TRICKLE_KEYS = 40;
+
     private final CommitterTerm duty;
     private final Garbage garbage;
     private final PinSurvey pins;
@@ -40,7 +43,7 @@ final class Collector implements AutoCloseable {
 
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Threads.nowMillis());
-        if (!garbage.deletable(horizon, lent()).isEmpty()) {
+        if (garbage.deletable(horizon, lent()).size() >= (duty.committer().isTrickling() ? MIN_TRICKLE_KEYS : 1)) {
             List<Garbage.Versions> inUse = new ArrayList<>(pins.ask(horizon.version(), current.version()));
             // In this order, since a node gives up its pin once it has stored the loan.
             loans = lender.loans(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));

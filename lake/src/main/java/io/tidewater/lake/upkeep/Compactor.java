@@ -40,6 +40,9 @@ final class Compactor implements AutoCloseable {
     /** What falls due with time alone may be this share of the table's quiet time, or of its retention, late. */
     private static final int LATENESS_DIVISOR = 16;
 
+    /** A table with a trickle is looked at as seldom as one that has been quiet for this many of its periods. */
+    private static final int TRICKLE_PERIODS = 4;
+
     private static final int JOBS_PER_LANE = 2;
     private static final int NAMED_FILES = 4;
     private static final long FAILED_WORKER_MILLIS = 1_000;
@@ -224,7 +227,10 @@ final class Compactor implements AutoCloseable {
             seenVersion = root.version();
             changedMillis = Threads.nowMillis();
         }
-        boolean isIdle = jobs.isEmpty() && running.isEmpty() && parked.isEmpty() && !outdated.isSearching();
+        // A result that waits to share a trickle's next commit needs no watching.
+        boolean isWatching = running.stream()
+                .anyMatch(job -> !job.call().isDone() || !duty.committer().isTrickling());
+        boolean isIdle = jobs.isEmpty() && !isWatching && parked.isEmpty() && !outdated.isSearching();
         long pauseMillis = isIdle ? idleMillis(root) : ROUND_MILLIS;
         return expiring.error().isEmpty() ? pauseMillis : Math.min(pauseMillis, RETRY_MILLIS);
     }
@@ -243,6 +249,10 @@ final class Compactor implements AutoCloseable {
 
     private long idleMillis(Root root) {
         long quietMillis = Threads.nowMillis() - changedMillis;
+        if (duty.committer().isTrickling()) {
+            // Little falls due before its next version, which wakes this.
+            quietMillis = Math.max(quietMillis, TRICKLE_PERIODS * duty.settings().tricklePeriodMillis());
+        }
         long retentionMillis = root.table().retentionMillis();
         long scaleMillis = retentionMillis > 0 ? Math.min(quietMillis, retentionMillis) : quietMillis;
         return Math.clamp(scaleMillis / LATENESS_DIVISOR, ROUND_MILLIS, MAX_IDLE_ROUND_MILLIS);

@@ -32,6 +32,9 @@ final class Sweeper implements AutoCloseable {
     /** A table that has not changed is still swept once in this many intervals, for PUTs that landed very late. */
     private static final int MAX_SKIPPED = 60;
 
+    /** A trickle uploads little that could go astray, so it is swept once in this many intervals. */
+    private static final int TRICKLE_INTERVALS = 10;
+
     private final CommitterTerm duty;
     private final Garbage garbage;
     private final LongSupplier oldestRunningBasis;
@@ -41,6 +44,7 @@ final class Sweeper implements AutoCloseable {
     private Set<String> suspects = Set.of();
     private long sweptVersion;
     private int skipped;
+    private int trickleIntervals;
 
     Sweeper(CommitterTerm duty, Garbage garbage, LongSupplier oldestRunningBasis) {
         this.duty = duty;
@@ -52,6 +56,9 @@ final class Sweeper implements AutoCloseable {
 
     private long round(KnownVersion version) {
         long intervalMillis = duty.settings().sweepIntervalMillis();
+        if (duty.committer().isTrickling() && ++trickleIntervals % TRICKLE_INTERVALS != 0) {
+            return intervalMillis;
+        }
         // The wait doubles while nothing changes.
         if (version.version() == sweptVersion
                 && suspects.isEmpty()
