@@ -15,7 +15,7 @@ So figures marked * are worked out from the periods; the others are from the las
 |---|---|---|---|
 | Saving, merging and deleting pieces | 225 to 235 | about 25* | Few rows wait an interval for each 16 stages, here 300 s |
 | Deleting garbage, with its reads of the loans and the pointer | 40 to 60 | 0 to 22, about 10* | A trickle's garbage waits until there are 40 objects |
-| Listing tables | 15 to 18 | 0.8* | A trickle is swept in every tenth interval |
+| Listing tables | 15 to 18 | 1.7* | A trickle is swept in every tenth interval |
 | Seals, merges and commits | 435 to 445 | the same | |
 | All, in each round after the first two | 707, 734, 717, 749 | 427, 465, 479, 528, 451, 441, 461 | |
 | Highest sampled durable lag | 27.5 s | 27.6 s | |
@@ -51,3 +51,7 @@ Besides the requests, four timers went:
 
 The wrong guess was that sampling lag every 5 s would matter: it had 0.1% of the samples. What is left is flat: the compiler 13 to 26% (in the first minutes), the S3 client 12%,
 waking and parking threads 10%, saved versions 7%, and renewing each partition's lease at every pong 2%.
+
+## Checked
+
+With 70 such tables and no piece saved yet, every table and view was right, also after `kill -9` of one node, after its return, and after `kill -9` of all three.

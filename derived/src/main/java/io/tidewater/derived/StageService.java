@@ -146,7 +146,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
         Map<Long, Table> now = new HashMap<>();
         state.tables().forEach((id, placement) -> now.put(id, update(before.get(id), placement)));
         tables = now;
-        stageCount = now.values().stream().mapToInt(table -> table.stages.size()).sum();
+        stageCount =
+                now.values().stream().mapToInt(table -> table.stages.size()).sum();
         boolean dropped = false;
         for (Table old : before.values()) {
             Map<Long, Derivation> kept = stagesOf(old.placement.definition().id());

@@ -25,7 +25,12 @@ final class S3Handler implements HttpHandler {
     private final RequestCounts counts;
     private final Executor executor;
 
-    S3Handler(StoreServer.Options options, Operations operations, Bandwidth link, RequestCounts counts, Executor executor) {
+    S3Handler(
+            StoreServer.Options options,
+            Operations operations,
+            Bandwidth link,
+            RequestCounts counts,
+            Executor executor) {
         this.options = options;
         this.operations = operations;
         this.link = link;

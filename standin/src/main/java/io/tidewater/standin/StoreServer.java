@@ -63,7 +63,8 @@ public final class StoreServer implements AutoCloseable {
         server.setExecutor(executor);
         RequestCounts counts = new RequestCounts();
         server.createContext(
-                "/", new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, counts, executor));
+                "/",
+                new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, counts, executor));
         ControlHandler control = new ControlHandler(link, counts, options);
         server.createContext("/_faults", control);
         server.createContext("/_requests", control);

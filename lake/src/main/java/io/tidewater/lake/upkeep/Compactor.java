@@ -251,7 +251,8 @@ final class Compactor implements AutoCloseable {
         long quietMillis = Threads.nowMillis() - changedMillis;
         if (duty.committer().isTrickling()) {
             // Little falls due before its next version, which wakes this.
-            quietMillis = Math.max(quietMillis, TRICKLE_PERIODS * duty.settings().tricklePeriodMillis());
+            quietMillis =
+                    Math.max(quietMillis, TRICKLE_PERIODS * duty.settings().tricklePeriodMillis());
         }
         long retentionMillis = root.table().retentionMillis();
         long scaleMillis = retentionMillis > 0 ? Math.min(quietMillis, retentionMillis) : quietMillis;
