@@ -25,12 +25,16 @@ import software.amazon.awssdk.core.sync.RequestBody;
 record FilePart(CheckedFile file, long offset, long length, int checksum) {
     private static final int READ_BYTES = 128 << 10;
 
+    static FilePart whole(CheckedFile file) {
+        return new FilePart(file, 0, file.sizeBytes(), file.checksum());
+    }
+
     /** The parts' checksums come from one pass over the file, which must give the writer's checksum for the whole. */
     static List<FilePart> of(CheckedFile file, long partBytes) {
         List<FilePart> parts = new ArrayList<>();
         try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(file.path()), new CRC32C())) {
             byte[] buffer = new byte[READ_BYTES];
-            for (long offset = 0; offset < file.sizeBytes() || parts.isEmpty(); offset += partBytes) {
+            for (long offset = 0; offset < file.sizeBytes(); offset += partBytes) {
                 long length = Math.min(partBytes, file.sizeBytes() - offset);
                 CRC32C crc = new CRC32C();
                 for (long done = 0; done < length; done += READ_BYTES) {

@@ -49,7 +49,7 @@ record FileUpload(
 
     void run() {
         if (file.sizeBytes() <= MAX_SINGLE_PUT_BYTES) {
-            send(FilePart.of(file, MAX_SINGLE_PUT_BYTES).getFirst(), body -> calls.put(key, body));
+            send(FilePart.whole(file), body -> calls.put(key, body));
             return;
         }
         List<FilePart> parts = FilePart.of(file, Math.max(PART_BYTES, Math.ceilDiv(file.sizeBytes(), MAX_PARTS)));
