@@ -1,6 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
@@ -51,9 +52,9 @@ record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) impl
     }
 
     @Override
-    public void adopt(String key, Path file) {
+    public void adopt(String key, CheckedFile file) {
         try {
-            files.put(key, Files.move(file, scratchFile()));
+            files.put(key, Files.move(file.path(), scratchFile()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

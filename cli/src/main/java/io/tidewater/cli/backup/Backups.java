@@ -252,11 +252,7 @@ public final class Backups implements AutoCloseable {
                     ErrorCode.INVALID_REQUEST,
                     "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
         }
-        Path file = folder.fileOf(key);
-        store.putFile(
-                key,
-                new CheckedFile(file, file.toFile().length(), (int) checksum),
-                Deadline.afterMillis(UPLOAD_MILLIS));
+        store.putFile(key, CheckedFile.read(folder.fileOf(key), (int) checksum), Deadline.afterMillis(UPLOAD_MILLIS));
         return key;
     }
 

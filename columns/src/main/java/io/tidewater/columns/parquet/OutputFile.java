@@ -8,6 +8,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
@@ -67,7 +67,7 @@ final class OutputFile {
     private final Bytes checksums = new Bytes();
     private final Extent[] extents;
     private final long[] nullCounts;
-    private final CRC32C wholeChecksum = new CRC32C();
+    private final BlockChecksums blockChecksums = new BlockChecksums();
     private long sizeBytes;
     private long rowCount;
 
@@ -81,7 +81,7 @@ final class OutputFile {
         Bytes magic = new Bytes();
         magic.writeInt(Footer.MAGIC);
         Files.write(path, Arrays.copyOf(magic.array, magic.at));
-        wholeChecksum.update(magic.array, 0, magic.at);
+        blockChecksums.update(magic.array, 0, magic.at);
         sizeBytes = magic.at;
     }
 
@@ -98,7 +98,7 @@ final class OutputFile {
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
             OutputStream out = new BufferedOutputStream(
-                    new CheckedOutputStream(Channels.newOutputStream(file), wholeChecksum), WRITE_BYTES);
+                    new CheckedOutputStream(Channels.newOutputStream(file), blockChecksums), WRITE_BYTES);
             for (int index = 0; index < columns.size(); index++) {
                 Chunk chunk = chunks.get(index);
                 group.addToColumns(describe(columns.get(index), chunk, rows));
@@ -150,7 +150,7 @@ final class OutputFile {
         try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
             out.write(indexes.array, 0, indexes.at);
         }
-        wholeChecksum.update(indexes.array, 0, indexes.at);
+        blockChecksums.update(indexes.array, 0, indexes.at);
         List<ColumnBounds> bounds = Stream.concat(
                         Stream.of(Column.PARTITION, Column.POSITION), table.schema().columns().stream())
                 .filter(column -> ColumnBounds.isListed(table, column.fieldId()))
@@ -160,7 +160,7 @@ final class OutputFile {
                 .toList();
         boolean isFull = groups.size() >= FULL_DIVISOR && groups.size() * columns.size() >= MAX_CHUNKS / FULL_DIVISOR;
         return new ParquetFiles.Written(
-                path, sizeBytes + indexes.at, (int) wholeChecksum.getValue(), rowCount, bounds, day, isFull);
+                path, sizeBytes + indexes.at, blockChecksums.toArray(), rowCount, bounds, day, isFull);
     }
 
     private ColumnBounds boundsOf(int fieldId) {

@@ -232,7 +232,7 @@ public final class PieceFile implements Piece.Body {
     CheckedFile linkTo(Path target) throws IOException {
         CheckedFile source = Objects.requireNonNull(written, "Only a new piece is saved");
         Files.deleteIfExists(target);
-        return new CheckedFile(Files.createLink(target, file), source.sizeBytes(), source.checksum());
+        return new CheckedFile(Files.createLink(target, file), source.sizeBytes(), source.checksums());
     }
 
     void markDamaged() {

@@ -5,6 +5,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.objects.CheckedFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -177,7 +178,7 @@ public final class PieceWriter implements AutoCloseable {
         out.close();
         output = null;
         Path file = out.file;
-        return PieceFile.map(new CheckedFile(file, out.position, (int) out.crc.getValue()), footer, () -> delete(file));
+        return PieceFile.map(new CheckedFile(file, out.position, out.checksums.toArray()), footer, () -> delete(file));
     }
 
     private void endBlock() {
@@ -279,7 +280,7 @@ public final class PieceWriter implements AutoCloseable {
     private static final class Output extends OutputStream {
         final Path file;
         final FileChannel channel;
-        final CRC32C crc = new CRC32C();
+        final BlockChecksums checksums = new BlockChecksums();
         private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         long position;
 
@@ -313,7 +314,7 @@ public final class PieceWriter implements AutoCloseable {
         }
 
         private void drain() throws IOException {
-            crc.update(buffer.array(), buffer.arrayOffset(), buffer.position());
+            checksums.update(buffer.array(), buffer.arrayOffset(), buffer.position());
             for (buffer.flip(); buffer.hasRemaining(); ) {
                 channel.write(buffer);
             }

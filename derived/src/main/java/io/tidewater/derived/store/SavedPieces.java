@@ -69,8 +69,9 @@ public final class SavedPieces implements AutoCloseable {
     public Manifest.Entry upload(Piece piece, String key) throws IOException {
         Path file = cache.scratchFile();
         try {
-            store.putFile(key, piece.copyTo(file), Deadline.afterMillis(UPLOAD_MILLIS));
-            cache.adopt(key, file);
+            CheckedFile copy = piece.copyTo(file);
+            store.putFile(key, copy, Deadline.afterMillis(UPLOAD_MILLIS));
+            cache.adopt(key, copy);
         } catch (TidewaterException e) {
             if (CheckedFile.isDamage(e)) {
                 // It is then made again from its rows.

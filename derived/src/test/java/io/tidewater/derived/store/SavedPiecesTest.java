@@ -114,7 +114,7 @@ class SavedPiecesTest {
         }
 
         @Override
-        public void adopt(String key, Path adopted) {
+        public void adopt(String key, CheckedFile adopted) {
             throw new UnsupportedOperationException();
         }
 

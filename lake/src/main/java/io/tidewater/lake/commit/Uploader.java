@@ -82,7 +82,7 @@ public final class Uploader {
                 Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
         store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
         try {
-            cache.adopt(key, written.path());
+            cache.adopt(key, written.file());
         } catch (RuntimeException e) {
             // The store has the file, so a full cache costs only a later download.
             Trouble.report("Caching " + key, e);

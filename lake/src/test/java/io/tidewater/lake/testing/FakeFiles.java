@@ -1,6 +1,5 @@
 package io.tidewater.lake.testing;
 
-import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -8,6 +7,8 @@ import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.objects.BlockChecksums;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
@@ -150,8 +151,8 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     }
 
     @Override
-    public void adopt(String key, Path file) {
-        unchecked(() -> Files.deleteIfExists(file));
+    public void adopt(String key, CheckedFile file) {
+        unchecked(() -> Files.deleteIfExists(file.path()));
     }
 
     @Override
@@ -178,12 +179,12 @@ public final class FakeFiles implements ParquetFiles, FileCache {
         }
         List<ColumnBounds> bounds = new ArrayList<>(boundsOf(rows));
         bounds.addAll(moreBounds.getAndSet(List.of()));
-        int checksum = Checksums.crc32c(bytes);
+        int[] checksums = BlockChecksums.of(bytes);
         if (writesToDamage.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
             bytes[bytes.length - 1] ^= 1;
         }
         Path path = unchecked(() -> Files.write(scratchFile(), bytes));
-        return new Written(path, bytes.length, checksum, rows.size(), bounds, day);
+        return new Written(path, bytes.length, checksums, rows.size(), bounds, day);
     }
 
     private static <T> T unchecked(Callable<T> work) {

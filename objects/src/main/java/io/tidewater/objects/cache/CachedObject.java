@@ -1,5 +1,7 @@
 package io.tidewater.objects.cache;
 
+import io.tidewater.spi.objects.BlockChecksums;
+import io.tidewater.spi.objects.CheckedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The file of checksums has 8 bytes for each block, big-endian: 1 if it is stored, then its CRC-32C.
  */
 final class CachedObject {
-    static final int BLOCK_BYTES = 128 << 10;
+    static final int BLOCK_BYTES = BlockChecksums.BLOCK_BYTES;
     static final int MAX_RUN_BYTES = 4 << 20;
     static final String DATA_SUFFIX = ".data";
     static final String SUMS_SUFFIX = ".sums";
@@ -180,18 +182,13 @@ final class CachedObject {
         return intact ? bytes : new byte[0];
     }
 
-    /** Takes a whole file over, unless a reader has begun to fetch the object. */
-    synchronized boolean adopt(Path whole, long nowNanos) throws IOException {
+    /** Takes a whole file over with its writer's checksums, unless a reader has begun to fetch the object. */
+    synchronized boolean adopt(CheckedFile whole, long nowNanos) throws IOException {
         if (!stored.isEmpty() || !running.isEmpty()) {
             return false;
         }
-        byte[] buffer = new byte[BLOCK_BYTES];
-        try (RandomAccessFile file = new RandomAccessFile(whole.toFile(), "r")) {
-            for (int block = 0; block < checksums.length; block++) {
-                checksums[block] = readChecksum(file, block, buffer);
-            }
-        }
-        Files.move(whole, data, StandardCopyOption.REPLACE_EXISTING);
+        System.arraycopy(whole.checksums(), 0, checksums, 0, checksums.length);
+        Files.move(whole.path(), data, StandardCopyOption.REPLACE_EXISTING);
         lastWritten = Files.getLastModifiedTime(data);
         trustedSinceNanos = nowNanos;
         admit(0, checksums.length);
@@ -242,17 +239,13 @@ final class CachedObject {
 
     private boolean isIntact(int block, byte[] buffer) {
         try (RandomAccessFile file = new RandomAccessFile(data.toFile(), "r")) {
-            return readChecksum(file, block, buffer) == checksums[block];
+            int length = lengthOf(block, block + 1);
+            file.seek(offsetOf(block));
+            file.readFully(buffer, 0, length);
+            return checksum(buffer, 0, length) == checksums[block];
         } catch (IOException _) {
             return false;
         }
-    }
-
-    private int readChecksum(RandomAccessFile file, int block, byte[] buffer) throws IOException {
-        int length = lengthOf(block, block + 1);
-        file.seek(offsetOf(block));
-        file.readFully(buffer, 0, length);
-        return checksum(buffer, 0, length);
     }
 
     private static int checksum(byte[] bytes, int offset, int length) {

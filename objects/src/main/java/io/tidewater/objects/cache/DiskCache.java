@@ -11,6 +11,7 @@ import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.ObjectStore.Priority;
@@ -232,12 +233,12 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     /** The store has the object, so a file that does not fit is just deleted. */
     @Override
-    public void adopt(String key, Path file) {
+    public void adopt(String key, CheckedFile file) {
         try {
             try {
                 tryAdopt(key, file);
             } finally {
-                Files.deleteIfExists(file);
+                Files.deleteIfExists(file.path());
             }
         } catch (IOException e) {
             LOG.warn("Could not cache {}: {}", key, e.toString());
@@ -290,9 +291,9 @@ public final class DiskCache implements FileCache, AutoCloseable {
         return bytes;
     }
 
-    private void tryAdopt(String key, Path file) throws IOException, InterruptedException {
+    private void tryAdopt(String key, CheckedFile file) throws IOException, InterruptedException {
         CacheSpace space = shared.space();
-        long sizeBytes = Files.size(file);
+        long sizeBytes = file.sizeBytes();
         if (sizeBytes > space.maxBytes()) {
             return;
         }

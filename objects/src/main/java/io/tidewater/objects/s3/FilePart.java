@@ -1,5 +1,6 @@
 package io.tidewater.objects.s3;
 
+import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.objects.CheckedFile;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -8,47 +9,31 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /**
  * The bytes of a file that one request carries. The disk may change them at any time, and a request may wait out an outage, so
- * each attempt checks what it reads and holds back the last bytes if they differ. No store keeps a body that is cut short.
+ * each attempt checks what it reads and holds back the last bytes of a block that differs. No store keeps a body that is cut short.
  */
-record FilePart(CheckedFile file, long offset, long length, int checksum) {
-    private static final int READ_BYTES = 128 << 10;
+record FilePart(CheckedFile file, long offset, long length) {
+    private static final int BLOCK_BYTES = BlockChecksums.BLOCK_BYTES;
 
     static FilePart whole(CheckedFile file) {
-        return new FilePart(file, 0, file.sizeBytes(), file.checksum());
+        return new FilePart(file, 0, file.sizeBytes());
     }
 
-    /** The parts' checksums come from one pass over the file, which must give the writer's checksum for the whole. */
-    static List<FilePart> of(CheckedFile file, long partBytes) {
-        List<FilePart> parts = new ArrayList<>();
-        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(file.path()), new CRC32C())) {
-            byte[] buffer = new byte[READ_BYTES];
-            for (long offset = 0; offset < file.sizeBytes(); offset += partBytes) {
-                long length = Math.min(partBytes, file.sizeBytes() - offset);
-                CRC32C crc = new CRC32C();
-                for (long done = 0; done < length; done += READ_BYTES) {
-                    crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(READ_BYTES, length - done)));
-                }
-                parts.add(new FilePart(file, offset, length, (int) crc.getValue()));
-            }
-            if ((int) in.getChecksum().getValue() != file.checksum()) {
-                throw file.damaged(null);
-            }
-            return parts;
-        } catch (IOException e) {
-            throw file.damaged(e);
-        }
+    /** Parts consist of whole blocks, so they may be a little larger than asked. */
+    static List<FilePart> of(CheckedFile file, long minPartBytes) {
+        long partBytes = Math.ceilDiv(minPartBytes, BLOCK_BYTES) * BLOCK_BYTES;
+        return LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + partBytes)
+                .mapToObj(offset -> new FilePart(file, offset, Math.min(partBytes, file.sizeBytes() - offset)))
+                .toList();
     }
 
     /** The SDK may open a body more than once. Each attempt owns one channel, which its cancellation closes. */
@@ -56,7 +41,7 @@ record FilePart(CheckedFile file, long offset, long length, int checksum) {
         AtomicReference<IOException> damage = new AtomicReference<>();
         try (FileChannel channel = FileChannel.open(file.path())) {
             return request.apply(RequestBody.fromContentProvider(
-                    () -> new BufferedInputStream(new Body(this, channel, sentBytes, damage), READ_BYTES),
+                    () -> new BufferedInputStream(new Body(this, channel, sentBytes, damage), BLOCK_BYTES),
                     length,
                     "application/octet-stream"));
         } catch (IOException e) {
@@ -91,7 +76,7 @@ record FilePart(CheckedFile file, long offset, long length, int checksum) {
         @Override
         public int read(byte[] into, int offset, int length) throws IOException {
             try {
-                return done == part.length ? -1 : readChecked(into, offset, (int) Math.min(length, part.length - done));
+                return done == part.length ? -1 : readChecked(into, offset, length);
             } catch (ClosedChannelException cancelled) {
                 throw cancelled;
             } catch (IOException e) {
@@ -101,13 +86,18 @@ record FilePart(CheckedFile file, long offset, long length, int checksum) {
         }
 
         private int readChecked(byte[] into, int offset, int length) throws IOException {
-            int read = channel.read(ByteBuffer.wrap(into, offset, length), part.offset + done);
+            long position = part.offset + done;
+            int leftInBlock = (int) Math.min(BLOCK_BYTES - position % BLOCK_BYTES, part.length - done);
+            int read = channel.read(ByteBuffer.wrap(into, offset, Math.min(length, leftInBlock)), position);
             if (read < 0) {
-                throw new EOFException("It shrank while it was being uploaded");
+                throw new EOFException("It has shrunk");
             }
             crc.update(into, offset, read);
-            if (done + read == part.length && (int) crc.getValue() != part.checksum) {
-                throw new IOException("It changed while it was being uploaded");
+            if (read == leftInBlock) {
+                if ((int) crc.getValue() != part.file.checksums()[(int) (position / BLOCK_BYTES)]) {
+                    throw new IOException("Its bytes are not as written");
+                }
+                crc.reset();
             }
             done += read;
             sentBytes.addAndGet(read);

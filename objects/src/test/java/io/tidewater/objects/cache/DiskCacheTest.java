@@ -10,6 +10,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache.Lease;
 import io.tidewater.spi.objects.FileCache.Piece;
 import io.tidewater.spi.testing.MemoryObjectStore;
@@ -164,10 +165,21 @@ class DiskCacheTest {
     }
 
     @Test
+    void findsDamageFromBetweenAFilesUploadAndItsAdoption() throws Exception {
+        start(Map.of("cache.verify_interval", "1ms"));
+        byte[] content = object("a", MIB + 1);
+        CheckedFile sealed = CheckedFile.write(cache.scratchFile(), content);
+        flipByte(sealed.path(), BLOCK_BYTES);
+        cache.adopt("a", sealed);
+        Thread.sleep(5);
+        assertThat(read("a", content)).isEqualTo(BLOCK_BYTES);
+    }
+
+    @Test
     void adoptedFilesAreReadWhileTheStoreIsDownAndGoWhenForgotten() throws IOException {
         start("64MiB");
         byte[] content = object("a", MIB + 1);
-        cache.adopt("a", Files.write(cache.scratchFile(), content));
+        cache.adopt("a", CheckedFile.write(cache.scratchFile(), content));
         store.setDown(true);
         try (Lease lease = cache.open("a", content.length, soon())) {
             cache.forget("a", content.length);
@@ -185,9 +197,9 @@ class DiskCacheTest {
         byte[] content = object("b", MIB);
         freeDiskBytes.set(0);
         assertFails(ErrorCode.OVERLOADED, () -> read("b", content));
-        Path sealed = Files.write(cache.scratchFile(), content);
+        CheckedFile sealed = CheckedFile.write(cache.scratchFile(), content);
         cache.adopt("b", sealed);
-        assertThat(sealed).doesNotExist();
+        assertThat(sealed.path()).doesNotExist();
         assertThat(bytesOnDisk()).isZero();
         freeDiskBytes.set(1L << 40);
         assertThat(read("b", content)).isEqualTo(MIB);

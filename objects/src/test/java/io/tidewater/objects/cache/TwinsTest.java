@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.testing.MemoryObjectStore;
@@ -49,7 +50,7 @@ class TwinsTest {
         LoopbackNode.introduce(nodes.values());
         new Random(1).nextBytes(content);
         store.put(KEY, content, soon());
-        caches.get("a").adopt(KEY, Files.write(caches.get("a").scratchFile(), content));
+        caches.get("a").adopt(KEY, CheckedFile.write(caches.get("a").scratchFile(), content));
     }
 
     @AfterEach

@@ -210,7 +210,7 @@ class StoreClientTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "300000, false", "34000000, false", "300000, true"})
+    @CsvSource({"1, false", "262144, false", "300000, false", "34000000, false", "300000, true"})
     void aFileThatChangesOnTheDiskIsNeverStored(int sizeBytes, boolean wantsChecksums) throws Exception {
         byte[] content = random(sizeBytes);
         CheckedFile file = CheckedFile.write(directory.resolve("sealed"), content);

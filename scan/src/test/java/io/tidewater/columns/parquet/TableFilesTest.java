@@ -19,7 +19,6 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Extent;
-import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
@@ -37,6 +36,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
 import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -437,7 +437,7 @@ class TableFilesTest {
                         List.of(written.stream().mapToLong(Written::rowCount).sum()));
         assertThat(written).allSatisfy(file -> {
             assertThat(file.path()).hasSize(file.sizeBytes());
-            assertThat(Checksums.crc32c(Files.readAllBytes(file.path()))).isEqualTo(file.checksum());
+            assertThat(BlockChecksums.of(Files.readAllBytes(file.path()))).isEqualTo(file.checksums());
         });
     }
 

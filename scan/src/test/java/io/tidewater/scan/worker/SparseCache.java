@@ -3,6 +3,7 @@ package io.tidewater.scan.worker;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -134,7 +135,7 @@ final class SparseCache implements FileCache {
     }
 
     @Override
-    public void adopt(String key, Path file) {
+    public void adopt(String key, CheckedFile file) {
         throw new UnsupportedOperationException();
     }
 }

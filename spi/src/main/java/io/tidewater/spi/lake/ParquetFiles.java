@@ -22,14 +22,14 @@ public interface ParquetFiles {
     /**
      * A local file that is ready for upload.
      *
-     * @param checksum CRC32C of all that was written
+     * @param checksums as in {@link CheckedFile}
      * @param day for a file that was split by time, its day since 1970, or {@link #OTHER_DAYS}, or null for rows without a time
      * @param isFull whether its footer is so large that merging it again would gain little, however few bytes it has
      */
     record Written(
             Path path,
             long sizeBytes,
-            int checksum,
+            int[] checksums,
             long rowCount,
             List<ColumnBounds> bounds,
             @Nullable Integer day,
@@ -37,15 +37,15 @@ public interface ParquetFiles {
         public Written(
                 Path path,
                 long sizeBytes,
-                int checksum,
+                int[] checksums,
                 long rowCount,
                 List<ColumnBounds> bounds,
                 @Nullable Integer day) {
-            this(path, sizeBytes, checksum, rowCount, bounds, day, false);
+            this(path, sizeBytes, checksums, rowCount, bounds, day, false);
         }
 
         public CheckedFile file() {
-            return new CheckedFile(path, sizeBytes, checksum);
+            return new CheckedFile(path, sizeBytes, checksums);
         }
     }
 

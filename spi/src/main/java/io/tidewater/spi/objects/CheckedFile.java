@@ -1,19 +1,22 @@
 package io.tidewater.spi.objects;
 
-import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A local file, and what its writer put into it. The disk may give back something else.
  *
- * @param checksum CRC32C of all its bytes, taken while they were still in memory
+ * @param checksums of its {@linkplain BlockChecksums blocks}, taken while they were still in memory
  */
-public record CheckedFile(Path path, long sizeBytes, int checksum) {
+public record CheckedFile(Path path, long sizeBytes, int[] checksums) {
     private static final class Damage extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -23,7 +26,21 @@ public record CheckedFile(Path path, long sizeBytes, int checksum) {
     }
 
     public static CheckedFile write(Path path, byte[] bytes) throws IOException {
-        return new CheckedFile(Files.write(path, bytes), bytes.length, Checksums.crc32c(bytes));
+        return new CheckedFile(Files.write(path, bytes), bytes.length, BlockChecksums.of(bytes));
+    }
+
+    /** For a file of which only the CRC32C of the whole is known. It reads the file, and fails if that differs. */
+    public static CheckedFile read(Path path, int wholeChecksum) {
+        BlockChecksums blocks = new BlockChecksums();
+        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+            long sizeBytes = in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), blocks));
+            if ((int) in.getChecksum().getValue() != wholeChecksum) {
+                throw damaged(path, null);
+            }
+            return new CheckedFile(path, sizeBytes, blocks.toArray());
+        } catch (IOException e) {
+            throw damaged(path, e);
+        }
     }
 
     /** Whether a failure came from {@link #damaged}, so that only a new file can help. */
@@ -33,6 +50,10 @@ public record CheckedFile(Path path, long sizeBytes, int checksum) {
 
     /** @param cause why it could not be read, or null if it reads differently */
     public TidewaterException damaged(@Nullable IOException cause) {
+        return damaged(path, cause);
+    }
+
+    private static TidewaterException damaged(Path path, @Nullable IOException cause) {
         return new TidewaterException(
                 ErrorCode.INTERNAL,
                 "The file %s is damaged: %s".formatted(path, cause == null ? "its bytes are not as written" : cause),

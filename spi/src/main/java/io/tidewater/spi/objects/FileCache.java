@@ -37,7 +37,7 @@ public interface FileCache {
     Path scratchFile();
 
     /** Moves a file that has just been uploaded into the cache. */
-    void adopt(String key, Path file);
+    void adopt(String key, CheckedFile file);
 
     /** The same cache, fetching at another priority. It starts at URGENT. */
     default FileCache at(ObjectStore.Priority priority) {

@@ -1,9 +1,9 @@
 package io.tidewater.spi.testing;
 
-import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.objects.BlockChecksums;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.Undeleted;
@@ -65,7 +65,7 @@ public class MemoryObjectStore implements ObjectStore {
     public void putFile(String key, CheckedFile file, Deadline deadline) {
         try {
             byte[] bytes = Files.readAllBytes(file.path());
-            if (bytes.length != file.sizeBytes() || Checksums.crc32c(bytes) != file.checksum()) {
+            if (bytes.length != file.sizeBytes() || !Arrays.equals(BlockChecksums.of(bytes), file.checksums())) {
                 throw file.damaged(null);
             }
             put(key, bytes, deadline);
