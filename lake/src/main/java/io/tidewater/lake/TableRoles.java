@@ -65,13 +65,6 @@ final class TableRoles implements AutoCloseable {
                 "Bytes in the merges that are due or running, for the tables that this node commits to",
                 Upkeep::compactionDebtBytes);
         gauge("lake_garbage_objects", "Objects of those tables that wait to be deleted", Upkeep::garbageObjects);
-        node.metrics()
-                .gauge(
-                        "lake_waiting_changes",
-                        "Changes to those tables that wait for a commit to start",
-                        () -> offices.values().stream()
-                                .mapToInt(office -> office.committer().waitingChanges())
-                                .sum());
     }
 
     void withSealer(long tableId, Consumer<TableSealer> action) {

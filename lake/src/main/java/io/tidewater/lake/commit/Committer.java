@@ -37,8 +37,7 @@ public final class Committer implements AutoCloseable {
      * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
      * @param awaited whether someone waits for its rows to be durable
      */
-    public record Proposal(
-            long tableId, long incarnation, long revision, Change.Append append, boolean trickle, boolean awaited) {}
+    public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle, boolean awaited) {}
 
     /** A later definition, which the controller may not have published yet. */
     public record Definition(TableDefinition table, long incarnation) {}
@@ -69,12 +68,8 @@ public final class Committer implements AutoCloseable {
     private volatile long tricklesUntilMillis = Long.MIN_VALUE;
 
     // Guarded by this.
-    private final List<Request> queue = new ArrayList<>();
+    private List<Request> queue = new ArrayList<>();
     private long queuedBytes;
-
-    /** How many of the queue make up the next commit, or 0 while more may join. */
-    private int nextBatchSize;
-
     private long dueMillis = Long.MIN_VALUE;
     private boolean closed;
 
@@ -154,7 +149,7 @@ public final class Committer implements AutoCloseable {
         Request request = new Request(change, new CompletableFuture<>());
         dueMillis = queue.isEmpty() ? byMillis : Math.min(dueMillis, byMillis);
         queue.add(request);
-        queuedBytes += sizeBytes(change);
+        queuedBytes += change instanceof Change.Append append ? append.state().length : 0;
         task.wake();
         return request.verdict();
     }
@@ -169,10 +164,6 @@ public final class Committer implements AutoCloseable {
         writer.confirmStanding(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
     }
 
-    public synchronized int waitingChanges() {
-        return queue.size();
-    }
-
     private synchronized long millisUntilDue() {
         long nowMillis = Threads.nowMillis();
         return Math.max(dueMillis, nowMillis) - nowMillis;
@@ -183,14 +174,14 @@ public final class Committer implements AutoCloseable {
         if (waitMillis > 0) {
             return waitMillis;
         }
-        List<Request> batch = takeBatch();
+        List<Request> batch = takeAll();
         if (batch.isEmpty()) {
             return Task.SLEEP;
         }
         long startMillis = Threads.nowMillis();
         try {
             TableWriter.Result result = writer.commit(
-                    table, changesOf(batch), this::closeNextBatch, Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
+                    table, batch.stream().map(Request::change).toList(), Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
             long tookMillis = Threads.nowMillis() - startMillis;
             commitMillis.add(tookMillis);
@@ -211,8 +202,7 @@ public final class Committer implements AutoCloseable {
                                     new Verdict(result.version(), result.taken().get(index)));
                 }
             }
-            // Changes that came after the batch was closed may be waiting.
-            return 0;
+            return Task.SLEEP;
         } catch (RuntimeException e) {
             batch.forEach(request -> request.verdict().completeExceptionally(e));
             if (TidewaterException.from(e).code().isTransient() || Damage.isCauseOf(e)) {
@@ -234,31 +224,11 @@ public final class Committer implements AutoCloseable {
         }
     }
 
-    /** Changes that arrive after this wait for the commit after the next. */
-    private synchronized List<Change> closeNextBatch() {
-        nextBatchSize = millisUntilDue() > 0 ? 0 : queue.size();
-        return changesOf(queue.subList(0, nextBatchSize));
-    }
-
-    private static List<Change> changesOf(List<Request> requests) {
-        return requests.stream().map(Request::change).toList();
-    }
-
-    private synchronized List<Request> takeBatch() {
-        return take(nextBatchSize > 0 ? nextBatchSize : queue.size());
-    }
-
-    private synchronized List<Request> take(int count) {
-        List<Request> first = queue.subList(0, Math.min(count, queue.size()));
-        List<Request> batch = List.copyOf(first);
-        first.clear();
-        batch.forEach(request -> queuedBytes -= sizeBytes(request.change()));
-        nextBatchSize = 0;
+    private synchronized List<Request> takeAll() {
+        List<Request> batch = queue;
+        queue = new ArrayList<>();
+        queuedBytes = 0;
         return batch;
-    }
-
-    private static int sizeBytes(Change change) {
-        return change instanceof Change.Append append ? append.state().length : 0;
     }
 
     private CompletableFuture<Verdict> refuse(ErrorCode code, String why) {
@@ -276,7 +246,7 @@ public final class Committer implements AutoCloseable {
         }
         task.close();
         finding.close();
-        take(Integer.MAX_VALUE)
+        takeAll()
                 .forEach(request ->
                         request.verdict().completeExceptionally(refusal(ErrorCode.UNAVAILABLE, "has changed")));
     }

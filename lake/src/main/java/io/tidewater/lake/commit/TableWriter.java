@@ -20,13 +20,10 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +42,6 @@ public final class TableWriter {
     private static final long RETRY_MILLIS = 10;
     private static final long LAST_LOOK_MILLIS = 30_000;
     private static final long RELOCATE_MILLIS = 60_000;
-    private static final long HEAD_START_MILLIS = 30_000;
 
     /** Longer than a commit and the wait for it. In a stream of durable writes it also covers the merges between them. */
     private static final long HURRY_MILLIS = 1_000;
@@ -86,13 +82,6 @@ public final class TableWriter {
         }
     }
 
-    /**
-     * A version that lacks only its checks and its pointer.
-     *
-     * @param keys of all new objects that it leads to
-     */
-    private record Uploaded(CommitPlan.Prepared next, List<String> keys, List<Boolean> taken) {}
-
     private final long tableId;
     private final NodeCatalog catalog;
     private final TableStore store;
@@ -103,9 +92,6 @@ public final class TableWriter {
 
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
-
-    /** Only the next attempt can use it. */
-    private @Nullable HeadStart<Uploaded> headStart;
 
     private volatile long hurriedUntilMillis = Long.MIN_VALUE;
 
@@ -144,7 +130,7 @@ public final class TableWriter {
             if (store.head(tableId, deadline).isEmpty()) {
                 CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
                 plan.offer(new Change.Define(table));
-                publish(upload(plan, List.of(), deadline), null, () -> {}, deadline);
+                write(plan, null, List.of(), deadline);
             }
             // An earlier attempt may have left its pointer in a copy.
             testimony.askAbout(Keys.pointer(tableId)).run();
@@ -157,13 +143,8 @@ public final class TableWriter {
      * committed all the same, now or later.
      */
     public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
-        return commit(table, changes, List::of, deadline);
-    }
-
-    /** @param following gives the changes of the next call, if they are known. Their metadata may then be uploaded early */
-    Result commit(TableDefinition table, List<Change> changes, Supplier<List<Change>> following, Deadline deadline) {
         return untilSettled(deadline, absent -> {
-            Result result = attempt(table, changes, following, absent, deadline);
+            Result result = attempt(table, changes, absent, deadline);
             return result == null ? null : result.lacking(absent);
         });
     }
@@ -187,14 +168,8 @@ public final class TableWriter {
 
     /** Null if the table turned out to have moved on. */
     private @Nullable Result attempt(
-            TableDefinition table,
-            List<Change> changes,
-            Supplier<List<Change>> following,
-            Set<String> absent,
-            Deadline deadline) {
+            TableDefinition table, List<Change> changes, Set<String> absent, Deadline deadline) {
         boolean justRead = lastHead == null;
-        Optional<HeadStart<Uploaded>> early = Optional.ofNullable(headStart);
-        headStart = null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
         Seen seen = testimony.hear(deadline);
         KnownVersion known = catalog.newest(tableId);
@@ -226,31 +201,20 @@ public final class TableWriter {
             relocate(base.root(), head);
             return null;
         }
-        Uploaded uploaded = early.flatMap(start -> start.awaitIfOf(base.root(), table, changes))
-                .orElse(null);
-        if (uploaded == null) {
-            CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
-            List<Boolean> taken = offer(plan, table, changes, absent);
-            if (!plan.hasChanges()) {
-                // No PUT will test this writer's view, so only a fresh read can justify a refusal.
-                if (!justRead) {
-                    return null;
-                }
-                lastHead = head;
-                return new Result(head.pointer().commit().version(), taken, List.of(), Set.of());
+        CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
+        plan.offer(new Change.Define(table));
+        List<Boolean> taken = changes.stream()
+                .map(change -> change.uploads().stream().noneMatch(absent::contains) && plan.offer(change))
+                .toList();
+        if (!plan.hasChanges()) {
+            // No PUT will test this writer's view, so only a fresh read can justify a refusal.
+            if (!justRead) {
+                return null;
             }
-            uploaded = upload(plan, taken, deadline);
+            lastHead = head;
+            return new Result(head.pointer().commit().version(), taken, List.of(), Set.of());
         }
-        CommitPlan.Prepared moving = uploaded.next();
-        return publish(uploaded, head, () -> startNext(base, moving, table, following), deadline);
-    }
-
-    private void startNext(
-            KnownVersion base, CommitPlan.Prepared moving, TableDefinition table, Supplier<List<Change>> following) {
-        List<Change> changes = headStart == null && isHurried() ? following.get() : List.of();
-        if (!changes.isEmpty()) {
-            headStart = new HeadStart<>(moving.root(), table, changes, () -> uploadAhead(base, moving, table, changes));
-        }
+        return write(plan, head, taken, deadline);
     }
 
     /** A copy from before the table was created has no pointer. */
@@ -297,80 +261,49 @@ public final class TableWriter {
                 .toList();
         CommitPlan plan = new CommitPlan(base.relocated(copies), _ -> List.of(), settings);
         List<String> keys = copies.stream().map(ManifestRef::key).toList();
-        Deadline deadline = Deadline.afterMillis(RELOCATE_MILLIS);
-        publish(upload(plan, commit.nonce(), keys, List.of(), deadline), head, () -> {}, deadline);
+        write(plan, commit.nonce(), keys, head, List.of(), Deadline.afterMillis(RELOCATE_MILLIS));
     }
 
-    /** Empty if the changes make no new version. */
-    private Optional<Uploaded> uploadAhead(
-            KnownVersion base, CommitPlan.Prepared moving, TableDefinition table, List<Change> changes) {
-        Deadline deadline = Deadline.afterMillis(HEAD_START_MILLIS);
-        CommitPlan plan = new CommitPlan(
-                moving.root(),
-                ref -> Objects.requireNonNullElseGet(
-                        moving.manifests().get(ref.key()), () -> base.entries(ref, deadline)),
-                settings);
-        List<Boolean> taken = offer(plan, table, changes, Set.of());
-        return plan.hasChanges() ? Optional.of(upload(plan, taken, deadline)) : Optional.empty();
+    private @Nullable Result write(
+            CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
+        return write(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), head, taken, deadline);
     }
 
-    private static List<Boolean> offer(
-            CommitPlan plan, TableDefinition table, List<Change> changes, Set<String> absent) {
-        plan.offer(new Change.Define(table));
-        return changes.stream()
-                .map(change -> change.uploads().stream().noneMatch(absent::contains) && plan.offer(change))
-                .toList();
-    }
-
-    private Uploaded upload(CommitPlan plan, List<Boolean> taken, Deadline deadline) {
-        return upload(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), taken, deadline);
-    }
-
-    private Uploaded upload(CommitPlan plan, long nonce, List<String> uploads, List<Boolean> taken, Deadline deadline) {
+    private @Nullable Result write(
+            CommitPlan plan,
+            long nonce,
+            List<String> uploads,
+            TableStore.@Nullable Head head,
+            List<Boolean> taken,
+            Deadline deadline) {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next = plan.prepare(nonce, System.currentTimeMillis(), objects::locationOf);
         Threads.inParallel(next.objects().entrySet(), object -> {
             objects.put(object.getKey(), object.getValue(), deadline);
             return object.getKey();
         });
-        return new Uploaded(
-                next,
-                Stream.concat(uploads.stream(), next.objects().keySet().stream())
-                        .toList(),
-                taken);
-    }
-
-    /**
-     * Makes every check of a commit, and moves the pointer. Null if the table turned out to have moved on.
-     *
-     * @param beforePut runs each time that the checks have passed, and must not block
-     */
-    private @Nullable Result publish(
-            Uploaded uploaded, TableStore.@Nullable Head head, Runnable beforePut, Deadline deadline) {
-        ObjectStore objects = store.objects();
-        CommitPlan.Prepared next = uploaded.next();
         Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
+        List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
+                .toList();
         String root = Keys.root(tableId, pointer.commit());
         Runnable approval = testimony.askAbout(root);
         // They may have gone to a copy of this store, from another node or before a failover.
         LongConsumer checks = timeoutMillis -> {
-            List<String> absent = Looks.absent(objects, uploaded.keys(), isHurried(), timeoutMillis);
+            List<String> absent = Looks.absent(objects, newKeys, isHurried(), timeoutMillis);
             if (!absent.isEmpty()) {
                 throw new AbsentObjects(objects.address(), absent);
             }
             approval.run();
-            beforePut.run();
         };
         TableStore.Head after = store.swap(tableId, head, pointer, checks, deadline);
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
-                || !Looks.absent(objects, List.of(root), isHurried(), LAST_LOOK_MILLIS)
-                        .isEmpty()) {
+                || !Looks.absent(objects, List.of(root), isHurried(), LAST_LOOK_MILLIS).isEmpty()) {
             return null;
         }
         lastHead = after;
         catalog.adopt(next.root(), next.manifests());
-        return new Result(next.root().version(), uploaded.taken(), next.retired(), Set.of());
+        return new Result(next.root().version(), taken, next.retired(), Set.of());
     }
 
     private Pointer pointerTo(CommitId commit, TableStore.@Nullable Head head) {
