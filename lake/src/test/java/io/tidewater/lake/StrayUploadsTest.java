@@ -42,6 +42,23 @@ class StrayUploadsTest {
         }
     }
 
+    /** As after a failover to a copy that lacks the file. A look that was made when the seal arrived would have passed. */
+    @Test
+    void aSealThatTheStoreLacksOnlyOnceTheMetadataIsUploadedIsMadeAgain() {
+        try (LakeCluster cluster = start(false)) {
+            cluster.store.afterPut = key -> {
+                List<String> files = cluster.store.keys(Keys.table(Tables.ID) + "data/");
+                if (key.endsWith(".manifest0.avro") && !strayed.getAndSet(true)) {
+                    cluster.store.delete(files, deadline());
+                }
+            };
+
+            cluster.writeDurably(1, 5, 6);
+
+            assertWhole(cluster);
+        }
+    }
+
     @Test
     void aNodeWhoseSealsKeepStrayingSaysWhy() {
         try (LakeCluster cluster = start(false)) {
