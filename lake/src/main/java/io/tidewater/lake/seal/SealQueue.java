@@ -78,6 +78,7 @@ public final class SealQueue {
     private long rowsSinceMillis = NEVER;
     private long lastTakeMillis;
     private long pausedUntilMillis;
+    private long dueMillis;
     private long takeBytes;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
@@ -120,6 +121,7 @@ public final class SealQueue {
         rowsSinceMillis = waitingBytes > 0 ? Math.min(rowsSinceMillis, nowMillis) : NEVER;
         long restMillis = nowMillis - lastTakeMillis;
         trickleDue = false;
+        dueMillis = nowMillis;
         if (seals.size() >= MAX_IN_FLIGHT || nowMillis < pausedUntilMillis) {
             return false;
         }
@@ -136,21 +138,28 @@ public final class SealQueue {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
-            return nowMillis - rowsSinceMillis >= settings.sealIntervalMillis();
+            dueMillis = rowsSinceMillis + settings.sealIntervalMillis();
+            return nowMillis >= dueMillis;
         }
         // The first rows of a fast stream look like a trickle too, so they get a moment to be joined by more.
         long ripeAtMillis = rowsSinceMillis + settings.sealIntervalMillis() / 8;
         long periodMillis = settings.tricklePeriodMillis();
-        trickleDue = nowMillis >= ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
+        dueMillis = ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
+        trickleDue = nowMillis >= dueMillis;
         return trickleDue;
+    }
+
+    /** When time alone makes due the rows that {@link #shouldTake} last left waiting. It has passed if they wait for something else. */
+    long dueMillis() {
+        return dueMillis;
     }
 
     /** How long until a pause or the gap between seals ends, if that is sooner than the limit. */
     public long millisToWait(long nowMillis, long limitMillis) {
-        long dueMillis = urgent && pausedUntilMillis <= nowMillis
+        long endMillis = urgent && pausedUntilMillis <= nowMillis
                 ? lastTakeMillis + settings.sealGapMillis()
                 : pausedUntilMillis;
-        return dueMillis > nowMillis ? Math.min(limitMillis, dueMillis - nowMillis) : limitMillis;
+        return endMillis > nowMillis ? Math.min(limitMillis, endMillis - nowMillis) : limitMillis;
     }
 
     /** By partition, where the next seal starts. The log hears of durable ends later than this queue does. */

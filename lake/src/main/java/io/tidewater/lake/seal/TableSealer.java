@@ -48,6 +48,10 @@ public final class TableSealer implements AutoCloseable {
     private static final long PRESSED_TICK_MILLIS = 20;
     private static final long BUSY_TICK_MILLIS = 100;
     private static final long RESTING_TICK_MILLIS = 250;
+
+    /** Nothing wakes a resting sealer when other tables fill the log, so it looks this often. */
+    private static final long MAX_REST_MILLIS = 5_000;
+
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
     private static final long TAKEOVER_MILLIS = 1_500;
@@ -213,11 +217,14 @@ public final class TableSealer implements AutoCloseable {
         // A backlog that has stopped growing waits only for its time, or for progress to wake this task.
         boolean resting = queue.isEmpty() && load.tableBytes() == seenBytes && load.pressure() < SealQueue.PRESSURE;
         seenBytes = load.tableBytes();
+        boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
         if (resting) {
-            return queue.millisToWait(Threads.nowMillis(), RESTING_TICK_MILLIS);
+            long leftMillis = Math.min(queue.dueMillis(), hurryAtMillis) - Threads.nowMillis();
+            return queue.millisToWait(
+                    Threads.nowMillis(),
+                    pressed || leftMillis <= 0 ? RESTING_TICK_MILLIS : Math.min(leftMillis, MAX_REST_MILLIS));
         }
         idle.set(false);
-        boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
         return queue.millisToWait(Threads.nowMillis(), pressed ? PRESSED_TICK_MILLIS : BUSY_TICK_MILLIS);
     }
 
