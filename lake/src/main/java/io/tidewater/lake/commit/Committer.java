@@ -37,7 +37,8 @@ public final class Committer implements AutoCloseable {
      * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
      * @param awaited whether someone waits for its rows to be durable
      */
-    public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle, boolean awaited) {}
+    public record Proposal(
+            long tableId, long incarnation, long revision, Change.Append append, boolean trickle, boolean awaited) {}
 
     /** A later definition, which the controller may not have published yet. */
     public record Definition(TableDefinition table, long incarnation) {}

@@ -298,7 +298,8 @@ public final class TableWriter {
         TableStore.Head after = store.swap(tableId, head, pointer, checks, deadline);
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
-                || !Looks.absent(objects, List.of(root), isHurried(), LAST_LOOK_MILLIS).isEmpty()) {
+                || !Looks.absent(objects, List.of(root), isHurried(), LAST_LOOK_MILLIS)
+                        .isEmpty()) {
             return null;
         }
         lastHead = after;
