@@ -163,7 +163,7 @@ def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str
 
 def signatures(real: psycopg.Connection) -> Iterator[tuple[str, str, tuple[str, ...]]]:
     """The name, the form and the arguments' types of each function and operator that both have."""
-    listed = (RESOURCES / "plan/functions.txt").read_text().splitlines()
+    listed = (RESOURCES / "tree/functions.txt").read_text().splitlines()
     ours = {name for line in listed if not line.startswith(("#", "[")) for name in line.split()}
     rules = re.findall(r"^[^#\s(][^(\n]*", (RESOURCES / "postgres/overloads.txt").read_text(), re.MULTILINE)
     ours |= {name for rule in rules for name in rule.split()} | {"<>", "~*", "!~", "!~*"}

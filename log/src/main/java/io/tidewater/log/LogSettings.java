@@ -34,7 +34,8 @@ final class LogSettings {
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
             4_000,
-            "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
+            "While 500 or more small writes arrive each second from producers that do not await each answer, "
+                    + "or thousands from any, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. Beyond 24 nodes, it gathers those of 32 or more producers for twice as long. 0 turns that off.");
     static final Setting<Integer> MIN_LINGER_MICROS = Setting.count(
             "log.min_linger_micros",

@@ -11,8 +11,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.server.format.TextValues;
-import io.tidewater.sql.tree.TypeNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -375,7 +375,7 @@ class FaithfulLoadTest {
         List<Column> columns = new ArrayList<>();
         for (String definition : definitions) {
             int space = definition.indexOf(' ');
-            ColumnType type = TypeNames.stored(definition.substring(space + 1)).orElseThrow();
+            ColumnType type = StoredTypes.named(definition.substring(space + 1)).orElseThrow();
             columns.add(new Column(
                     Column.FIRST_USER_FIELD_ID + columns.size(), definition.substring(0, space), type, true));
         }

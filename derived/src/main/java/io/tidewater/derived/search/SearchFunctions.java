@@ -2,7 +2,7 @@ package io.tidewater.derived.search;
 
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.ScalarFunction;
+import io.tidewater.spi.sql.ScalarFunction;
 import io.tidewater.spi.table.Stemming;
 import java.util.Collections;
 import java.util.List;

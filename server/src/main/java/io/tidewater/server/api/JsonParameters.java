@@ -8,9 +8,9 @@ import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.server.http.Arguments;
-import io.tidewater.server.service.ClientParameters.Cast;
-import io.tidewater.sql.tree.TypeNames;
+import io.tidewater.server.parameters.ClientParameters.Cast;
 import java.math.BigDecimal;
 import java.time.LocalTime;
 import java.time.format.DateTimeParseException;
@@ -93,7 +93,7 @@ final class JsonParameters {
                 case "TIME" -> new Type("TIME", null);
                 case "DECIMAL", "NUMERIC" -> new Type("DECIMAL", null);
                 default ->
-                    TypeNames.stored(name)
+                    StoredTypes.named(name)
                             .map(type -> new Type(type.toString(), type))
                             .orElseThrow(
                                     () -> new IllegalArgumentException(

@@ -20,7 +20,7 @@ import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
-import io.tidewater.server.service.ClientParameters;
+import io.tidewater.server.parameters.ClientParameters;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;

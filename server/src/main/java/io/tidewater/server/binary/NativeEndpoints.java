@@ -20,7 +20,7 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.Stages;
 import io.tidewater.peers.SocketPeers;
 import io.tidewater.server.observe.NodeReports;
-import io.tidewater.server.service.ClientParameters;
+import io.tidewater.server.parameters.ClientParameters;
 import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;

@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Order;

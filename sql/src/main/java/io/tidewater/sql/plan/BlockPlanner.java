@@ -7,6 +7,7 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.plan.Conditions.Condition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;

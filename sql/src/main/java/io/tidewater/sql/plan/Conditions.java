@@ -4,6 +4,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
 import java.util.List;

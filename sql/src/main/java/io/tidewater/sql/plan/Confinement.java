@@ -1,16 +1,17 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
 import io.tidewater.sql.tree.Expr.Parameter;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.util.List;

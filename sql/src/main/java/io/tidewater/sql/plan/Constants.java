@@ -1,8 +1,8 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
-import io.tidewater.sql.tree.TypeNames;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -83,7 +83,7 @@ public final class Constants {
     }
 
     private static Optional<Object> cast(Object value, String sqlType) {
-        return TypeNames.stored(sqlType)
+        return StoredTypes.named(sqlType)
                 .flatMap(type -> switch (type.kind()) {
                     case TIMESTAMP, TIMESTAMPTZ -> instant(value);
                     case DATE -> instant(value).map(time -> time.truncatedTo(ChronoUnit.DAYS));

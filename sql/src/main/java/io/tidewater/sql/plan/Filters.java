@@ -2,6 +2,7 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;

@@ -8,6 +8,7 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.plan.Lineage.Field;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;

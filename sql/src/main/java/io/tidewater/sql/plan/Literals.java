@@ -1,6 +1,6 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.spi.sql.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import static io.tidewater.sql.plan.Variants.useOf;
 
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.MetType.How;
 import io.tidewater.spi.sql.Untyped;
@@ -15,7 +16,6 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlPrinter;
-import io.tidewater.sql.tree.TypeNames;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -401,8 +401,8 @@ final class MetTypes {
     /** As a plan names it. */
     private static String nameOf(String type) {
         String bare = type.replaceFirst("\\(\\d+\\)", "");
-        return TypeNames.stored(type)
-                .or(() -> TypeNames.stored(bare))
+        return StoredTypes.named(type)
+                .or(() -> StoredTypes.named(bare))
                 .map(ColumnType::toString)
                 .orElse(bare.toUpperCase(Locale.ROOT));
     }

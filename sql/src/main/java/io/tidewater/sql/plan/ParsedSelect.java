@@ -1,11 +1,11 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;

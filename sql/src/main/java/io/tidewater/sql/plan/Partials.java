@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
@@ -11,7 +12,6 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,13 +61,13 @@ final class Partials {
         if (type.sqlType().equals("TIME")) {
             return ColumnType.TEXT;
         }
-        return TypeNames.stored(type.sqlType())
+        return StoredTypes.named(type.sqlType())
                 .orElseThrow(() -> new NotPushable("values of type %s cannot be stored".formatted(type.sqlType())));
     }
 
     /** A carried value as its own type again. */
     static Expr restore(Expr carried, ResultColumn type) {
-        return TypeNames.stored(type.sqlType()).isPresent() ? carried : Cast.of(carried, type.sqlType());
+        return StoredTypes.named(type.sqlType()).isPresent() ? carried : Cast.of(carried, type.sqlType());
     }
 
     Expr.Name addKey(Expr overRows, ColumnType type) {

@@ -3,11 +3,11 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -103,7 +103,7 @@ final class Scope {
                 .flatMap(table -> source(table).columns().stream())
                 .filter(column -> column.name().equals(resolved.path().getLast()))
                 .findFirst()
-                .flatMap(column -> TypeNames.stored(column.sqlType()));
+                .flatMap(column -> StoredTypes.named(column.sqlType()));
     }
 
     /** Whether any table has the column, be that in doubt or not. */

@@ -6,13 +6,13 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -223,7 +223,7 @@ final class StepPlanner {
 
     /** Whether values of a SQL type are laid out just as those of a stored one. */
     private static boolean holds(String sqlType, ColumnType type) {
-        return TypeNames.stored(sqlType).equals(Optional.of(type))
+        return StoredTypes.named(sqlType).equals(Optional.of(type))
                 || (sqlType.equals("HUGEINT") && type.equals(Partials.WIDE_INTEGER));
     }
 

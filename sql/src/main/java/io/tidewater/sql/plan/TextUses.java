@@ -4,6 +4,7 @@ import static io.tidewater.sql.plan.Variants.useOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.sql.WordedText;
 import io.tidewater.sql.plan.Destination.How;
@@ -18,7 +19,6 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
-import io.tidewater.sql.tree.TypeNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -305,7 +305,7 @@ final class TextUses {
     private Optional<Set<Destination>> destinationsAtHand(int use) {
         return switch (parents.get(use)) {
             case Expr.Cast cast ->
-                TypeNames.stored(cast.type()).map(type -> Set.of(new Destination(How.CAST, type.toString(), false)));
+                StoredTypes.named(cast.type()).map(type -> Set.of(new Destination(How.CAST, type.toString(), false)));
             case Expr.Operation test
             when test.operator() == Operator.IS_NULL || test.operator() == Operator.IS_NOT_NULL ->
                 Optional.of(Set.of());

@@ -10,6 +10,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;

@@ -5,6 +5,7 @@ import static io.tidewater.core.schema.Column.POSITION;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.postgres.Namespace.Column;
 import io.tidewater.sql.postgres.Namespace.Columns;
 import io.tidewater.sql.tree.Expr;
@@ -15,7 +16,6 @@ import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.tidewater.sql.postgres;
 
-import io.tidewater.sql.plan.Functions;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.SqlErrors;
-import io.tidewater.sql.tree.TypeNames;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -196,7 +196,7 @@ final class Conversions {
     }
 
     private static ColumnType decimalOf(Term value) {
-        return TypeNames.stored(value.sqlType()).orElseThrow();
+        return StoredTypes.named(value.sqlType()).orElseThrow();
     }
 
     /** Whether it is a {@code numeric} that DuckDB computes as a DOUBLE, as a quotient or an average is. */

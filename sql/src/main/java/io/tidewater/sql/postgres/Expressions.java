@@ -1,10 +1,10 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
-import io.tidewater.sql.tree.SqlDialect;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.ArrayList;

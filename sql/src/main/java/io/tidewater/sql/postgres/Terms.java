@@ -1,8 +1,8 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.sql.plan.Functions;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;

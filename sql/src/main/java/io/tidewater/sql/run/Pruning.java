@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
@@ -19,7 +20,6 @@ import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +124,7 @@ public final class Pruning {
         String sql = arguments.print(Query.of(Select.of(items, new Relation.None(), null)));
         try (BatchStream result = engine.run(new Statement(sql, arguments.values(), Map.of()), deadline)) {
             List<Optional<ColumnType>> types = result.columns().stream()
-                    .map(column -> TypeNames.stored(column.sqlType()))
+                    .map(column -> StoredTypes.named(column.sqlType()))
                     .toList();
             ColumnBatch row = result.drain().getFirst();
             Bounds bounds = new Bounds(type);

@@ -5,11 +5,11 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.sql.plan.Source;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +48,7 @@ final class SystemTables {
     }
 
     private static ResultColumn column(SystemTable.Field field) {
-        return TypeNames.stored(field.sqlType())
+        return StoredTypes.named(field.sqlType())
                 .map(type -> ResultColumn.of(field.name(), type))
                 .orElseGet(() -> new ResultColumn(field.name(), field.sqlType(), ColumnType.TEXT, true));
     }

@@ -2,12 +2,12 @@ package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.StoredTypes;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.Tokens.Token;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.SqlErrors;
-import io.tidewater.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -192,12 +192,12 @@ public final class CommandParser {
         name = SMALL_INTEGERS.contains(name.toLowerCase(Locale.ROOT)) ? "integer" : name;
         // Text has no length limit, and timestamps always have microseconds.
         boolean sized = !sizes.isEmpty()
-                && TypeNames.stored(name)
+                && StoredTypes.named(name)
                         .filter(type -> type.equals(ColumnType.TEXT)
                                 || type.equals(ColumnType.TIMESTAMP)
                                 || type.equals(ColumnType.TIMESTAMPTZ))
                         .isEmpty();
-        return TypeNames.stored(sized ? name + "(" + String.join(",", sizes) + ")" : name)
+        return StoredTypes.named(sized ? name + "(" + String.join(",", sizes) + ")" : name)
                 .orElseThrow(() -> tokens.errorAt(
                         first,
                         "A column's type must be BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), DATE,"

@@ -12,6 +12,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.sql.SqlDialect;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

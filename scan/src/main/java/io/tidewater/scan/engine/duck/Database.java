@@ -2,7 +2,7 @@ package io.tidewater.scan.engine.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.tidewater.scan.engine.ScalarFunction;
+import io.tidewater.spi.sql.ScalarFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.engine.ScalarFunction;
+import io.tidewater.spi.sql.ScalarFunction;
 import java.lang.foreign.Arena;
 import java.util.List;
 

@@ -6,7 +6,7 @@ import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.spi.sql.SqlDialect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.tidewater.server.postgres.session;
 
 import io.tidewater.spi.sql.MetType;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.SqlService;
-import io.tidewater.sql.tree.SqlDialect;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

@@ -4,7 +4,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.node.Setting;
-import io.tidewater.sql.tree.SqlDialect;
+import io.tidewater.spi.sql.SqlDialect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

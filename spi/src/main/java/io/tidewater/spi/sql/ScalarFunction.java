@@ -1,4 +1,4 @@
-package io.tidewater.scan.engine;
+package io.tidewater.spi.sql;
 
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;

@@ -1,6 +1,5 @@
-package io.tidewater.sql.plan;
+package io.tidewater.sql.tree;
 
-import io.tidewater.sql.tree.Expr;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,7 +11,7 @@ import java.util.Set;
 
 /** The functions that users may call, as {@code functions.txt} lists them. */
 public final class Functions {
-    enum Kind {
+    public enum Kind {
         SCALAR,
         VOLATILE,
         AGGREGATE,
@@ -21,17 +20,18 @@ public final class Functions {
     }
 
     /** Those that may stand in FROM. */
-    static final Set<String> TABLE_FUNCTIONS = Set.of("range", "generate_series", "unnest", "json_each", "json_tree");
+    public static final Set<String> TABLE_FUNCTIONS =
+            Set.of("range", "generate_series", "unnest", "json_each", "json_tree");
 
     private static final Map<String, Kind> KINDS = load();
 
     private Functions() {}
 
-    static Set<String> names() {
+    public static Set<String> names() {
         return KINDS.keySet();
     }
 
-    static boolean is(Expr expr, Kind kind) {
+    public static boolean is(Expr expr, Kind kind) {
         return expr instanceof Expr.Call call && KINDS.get(call.name()) == kind;
     }
 
@@ -47,12 +47,12 @@ public final class Functions {
         return KINDS.containsKey(name);
     }
 
-    static boolean hasAggregate(Expr expr) {
+    public static boolean hasAggregate(Expr expr) {
         return expr.contains(node -> is(node, Kind.AGGREGATE));
     }
 
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
-    static boolean isPerRow(Expr expr) {
+    public static boolean isPerRow(Expr expr) {
         return expr.nodes().allMatch(Functions::isPerRowItself);
     }
 

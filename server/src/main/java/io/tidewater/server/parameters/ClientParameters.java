@@ -1,4 +1,4 @@
-package io.tidewater.server.service;
+package io.tidewater.server.parameters;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;

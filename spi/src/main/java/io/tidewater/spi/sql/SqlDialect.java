@@ -1,4 +1,4 @@
-package io.tidewater.sql.tree;
+package io.tidewater.spi.sql;
 
 /**
  * Whose meanings a statement's expressions have. PostgreSQL's is named by a comment that ends the statement. So whatever is kept by
