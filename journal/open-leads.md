@@ -37,5 +37,9 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Controller | After a voter's disk had been full for 10 s, that voter lacked committed changes for over 90 s, and `system.failures` said so. Its log was not kept, and five more runs did not repeat it | Seen once |
 | PostgreSQL | A cancel just before pgJDBC's own Sync may be lost | Reading |
 | Refusals | `system.queries` gives `TIMEOUT` at a deadline of 2 s or less while a node is paused. `follow` refuses a filter over `* EXCLUDE` of a view, and `CASE WHEN count(*) > 0`, which are harmless | Seen |
+| Reads | While one node's disk is full, reads of views and indexes whose pieces it must fetch get `OVERLOADED` on every node. Another node could read those pieces | Seen in three of four full disks |
+| Log | No test reaches the branch of `Sequencer.judgeWritten` that settles a merged tenure by its record. Only an upgrade with over 40 takeovers in the log does | Reading |
+| Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
+| Kafka | A token does not know the topic's ID, so under the old prefix it answers for the earlier topic of that name. A record that gives no row has no token until a later one does | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
