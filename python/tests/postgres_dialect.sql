@@ -26,7 +26,7 @@ SELECT floor(4.35 / 0.01), trunc(0.3 / 0.1), 0.3 / 0.1 = 3, floor(price / 0.0001
 SELECT {{sum|max|count}}({{n|f|price}} / (n - 2)) FILTER (WHERE n <> 2) / 2 FROM compared
 SELECT sum(f / (n - 2)) FILTER (WHERE n <> 2) OVER (ORDER BY id) FROM compared ORDER BY id
 SELECT {{k|k / 3}} FROM (SELECT price AS k FROM compared UNION ALL {{SELECT sum(0.5) FROM compared|SELECT * FROM (SELECT sum(0.5) FROM compared) s|(SELECT sum(0.5) FROM compared UNION SELECT 1)}}) q ORDER BY k
-SELECT sum(price), NULL AS day, 'all' AS s FROM compared UNION ALL SELECT 0.12345678, day, s FROM compared ORDER BY sum, day
+SELECT sum(price), NULL AS day, 'all' AS s FROM compared UNION ALL SELECT 0.12345678, day, s FROM compared ORDER BY sum, day, s
 FAILS SELECT {{n|price|f|r}} / 0 FROM compared
 
 -- Casts

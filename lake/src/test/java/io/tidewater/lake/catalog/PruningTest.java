@@ -74,6 +74,14 @@ class PruningTest {
     }
 
     @Test
+    void nullsAreSoughtOnlyInFilesThatMayHaveThem() {
+        add(new ColumnBounds(3, 0, null, null));
+        String some = add(new ColumnBounds(3, 1, null, null));
+        String unknown = add(Tables.bounds(4, 0, 0));
+        assertThat(find(null, ColumnFilter.ofNulls(3))).containsExactly(some, unknown);
+    }
+
+    @Test
     void whatIsUnknownPrunesNothing() {
         String open = add(new ColumnBounds(3, 0, null, null));
         String other = add(Tables.bounds(4, 0, 0));
