@@ -60,9 +60,31 @@ def test_an_insert_lists_the_partitions_that_it_read_at_an_older_position():
     assert result.behind == [("readings", 3)]
 
 
-def test_once_the_retry_budget_is_spent_only_answers_and_time_earn_more():
+def flooded_budget(seconds):
+    """Has had 4 s of reads without an answer."""
+    budget = RetryBudget(lambda: seconds[0])
+    for tick in range(401):
+        seconds[0] = tick / 100
+        budget.note_read()
+    return budget
+
+
+def test_a_pool_of_threads_is_retried_without_a_budget():
     seconds = [0.0]
     budget = RetryBudget(lambda: seconds[0])
+    for _ in range(500):
+        budget.note_read()
+
+    for tick in range(1000):
+        seconds[0] = tick / 100
+        budget.note_answer()
+        budget.note_read()
+        assert all(budget.allows(TidewaterError("OVERLOADED", "Busy")) for _ in range(5))
+
+
+def test_once_the_retry_budget_is_spent_only_answers_and_time_earn_more():
+    seconds = [0.0]
+    budget = flooded_budget(seconds)
 
     def retries():
         return sum(budget.allows(TidewaterError("OVERLOADED", "Busy")) for _ in range(1000))
@@ -72,15 +94,17 @@ def test_once_the_retry_budget_is_spent_only_answers_and_time_earn_more():
     for _ in range(55):
         budget.note_answer()
     assert retries() == 5
-    seconds[0] = 2
-    assert retries() == 20
+    seconds[0] = 5
+    assert retries() == 10
+    seconds[0] = 6
+    assert retries() == 1000
 
 
 def test_a_spent_retry_budget_fails_a_refused_read_but_not_a_refused_insert():
     refusal = b'{"error": {"code": "OVERLOADED", "message": "Busy", "retry_after_ms": 1, "outcome": "not_written"}}'
     with serve(*[whole(refusal, b"429 Too Many Requests")] * 103, whole(b'{"token": "t"}')) as server:
         client = Client(f"http://127.0.0.1:{server.server_port}")
-        client._retries = RetryBudget(lambda: 0)
+        client._retries = flooded_budget([0.0])
 
         with pytest.raises(TidewaterError, match="Busy"):
             client.query("SELECT 1")

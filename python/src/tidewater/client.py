@@ -111,6 +111,7 @@ class Client:
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
         only_reads = _READ.match(sql) is not None
+        self._retries.note_read()
         response = retry(
             lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=only_reads),
             timeout or self._timeout,

@@ -33,19 +33,35 @@ _SLOW_BYTES_PER_SECOND = 100_000
 _SPARE_RETRIES = 100
 _RETRIES_PER_ANSWER = 0.1
 _FREE_RETRIES_PER_SECOND = 10
+# Retries are charged once so many intervals have each begun more than a few reads beyond their answers.
+_GROWING_INTERVALS = 4
+_INTERVAL_SECONDS = 0.5
+_FEW_READS = 5
 
 
 class RetryBudget:
-    """Keeps the retries of refused reads from adding to an overload, as gRPC's does. Threads may share it."""
+    """Keeps the retries of refused reads from adding to an overload, as gRPC's does. Threads may share it.
+
+    It is charged only while callers keep beginning more reads than are answered. A burst, or a pool of threads,
+    would only lose reads that the cluster is about to have room for.
+    """
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock = clock
         self._lock = threading.Lock()
         self._tokens: float = _SPARE_RETRIES
-        self._filled = clock()
+        self._filled = self._interval = clock()
+        self._growth = 0
+        self._growing_intervals = 0
+
+    def note_read(self) -> None:
+        with self._lock:
+            self._review(self._clock())
+            self._growth += 1
 
     def note_answer(self) -> None:
         with self._lock:
+            self._growth -= 1
             self._tokens += _RETRIES_PER_ANSWER
 
     def allows(self, error: TidewaterError) -> bool:
@@ -54,12 +70,24 @@ class RetryBudget:
             return True
         with self._lock:
             now = self._clock()
+            self._review(now)
+            if self._growing_intervals < _GROWING_INTERVALS:
+                return True
             self._tokens = min(_SPARE_RETRIES, self._tokens + (now - self._filled) * _FREE_RETRIES_PER_SECOND)
             self._filled = now
             if self._tokens < 1:
                 return False
             self._tokens -= 1
             return True
+
+    def _review(self, now: float) -> None:
+        intervals = int((now - self._interval) / _INTERVAL_SECONDS)
+        if intervals > 0:
+            grown = int(self._growth > _FEW_READS)
+            level = self._growing_intervals + grown - (intervals - grown)
+            self._growing_intervals = max(0, min(level, 2 * _GROWING_INTERVALS - 1))
+            self._interval += intervals * _INTERVAL_SECONDS
+            self._growth = 0
 
 
 class Transport:

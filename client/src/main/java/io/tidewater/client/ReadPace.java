@@ -19,14 +19,6 @@ final class ReadPace {
 
     private static final int ANSWERS_FOR_A_COPY = 8;
 
-    /** The retry budget, as in gRPC and Finagle: after this many retries of refused reads, only a share of the answers earn one. */
-    private static final int SPARE_RETRIES = 1_000;
-
-    private static final int ANSWERS_FOR_A_RETRY = 10;
-
-    /** So a caller with few reads never runs out. */
-    private static final int FREE_RETRIES_PER_SECOND = 10;
-
     /**
      * A mirror's answer costs a node little more than a refusal, so only the client can shed a flood of those. It does once its open
      * reads and the last second's refusals have come to this many for longer than a burst, or the backlog of its own pause, does.
@@ -53,7 +45,7 @@ final class ReadPace {
     private static final long MAX_GATHERING_NANOS = MILLISECONDS.toNanos(4);
 
     private final TokenBucket copies;
-    private final TokenBucket retries;
+    private final RetryBudget retries;
     private long medianNanos = MAX_PATIENCE_NANOS;
     private long windowNanos;
     private int reads;
@@ -65,14 +57,15 @@ final class ReadPace {
 
     ReadPace(long nowNanos) {
         copies = new TokenBucket(SPARE_COPIES, 0, nowNanos);
-        retries = new TokenBucket(SPARE_RETRIES, FREE_RETRIES_PER_SECOND, nowNanos);
+        retries = new RetryBudget(nowNanos);
         windowNanos = nowNanos;
         fadedNanos = nowNanos;
         lastFullNanos = nowNanos - WINDOW_NANOS;
     }
 
-    /** Whether a new read may be sent beside so many. */
+    /** Counts a new read, and says whether it may be sent beside so many. */
     boolean admits(int openReads, long nowNanos) {
+        retries.noteRead(nowNanos);
         recentRefusals *= Math.max(0, 1 - (double) (nowNanos - fadedNanos) / WINDOW_NANOS);
         fadedNanos = nowNanos;
         if (openReads + recentRefusals < MAX_LOAD) {
@@ -98,7 +91,7 @@ final class ReadPace {
     /** Equal steps up and down lead to the median, which a stall's late answers hardly move. */
     void answered(long tookNanos) {
         copies.add(1.0 / ANSWERS_FOR_A_COPY);
-        retries.add(1.0 / ANSWERS_FOR_A_RETRY);
+        retries.noteAnswer();
         long stepNanos = Long.signum(tookNanos - medianNanos) * (medianNanos / 16);
         medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS);
     }
@@ -123,7 +116,7 @@ final class ReadPace {
     /** Counts a refusal for overload, and asks leave to send the read again. */
     boolean mayRetry(long nowNanos) {
         recentRefusals++;
-        return retries.tryTake(nowNanos);
+        return retries.mayRetry(nowNanos);
     }
 
     /** A read that is refused again and again stays away ever longer, but for at most half of the time that it has left. */

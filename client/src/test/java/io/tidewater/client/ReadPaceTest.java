@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadPaceTest {
     private static final long MILLI = 1_000_000;
+    private static final int MANY = 5_000;
 
     private final ReadPace pace = new ReadPace(0);
 
@@ -54,12 +55,31 @@ class ReadPaceTest {
 
     @Test
     void onceTheRetryBudgetIsSpentOnlyAnswersAndTimeEarnMore() {
-        assertThat(retriesAt(0)).isEqualTo(1_000);
+        for (long millis = 0; millis < 4_000; millis += 10) {
+            pace.admits(0, millis * MILLI);
+        }
+        assertThat(retriesAt(4_000 * MILLI)).isEqualTo(1_000);
         for (int read = 0; read < 505; read++) {
             pace.answered(MILLI);
         }
-        assertThat(retriesAt(0)).isEqualTo(50);
-        assertThat(retriesAt(2_000 * MILLI)).isEqualTo(20);
+        assertThat(retriesAt(4_000 * MILLI)).isEqualTo(50);
+        assertThat(retriesAt(5_000 * MILLI)).isEqualTo(10);
+        assertThat(retriesAt(6_000 * MILLI)).as("the flood is over").isEqualTo(MANY);
+    }
+
+    @Test
+    void aBurstAndACallerThatWaitsForItsAnswersAreRetriedWithoutABudget() {
+        for (long millis = 0; millis < 1_000; millis++) {
+            pace.admits(0, millis * MILLI);
+            pace.admits(0, millis * MILLI);
+        }
+        for (long millis = 1_000; millis < 10_000; millis += 10) {
+            pace.answered(MILLI);
+            pace.admits(0, millis * MILLI);
+            for (int refusal = 0; refusal < 20; refusal++) {
+                assertThat(pace.mayRetry(millis * MILLI)).isTrue();
+            }
+        }
     }
 
     @Test
@@ -80,7 +100,7 @@ class ReadPaceTest {
 
     private int retriesAt(long nowNanos) {
         int retries = 0;
-        while (pace.mayRetry(nowNanos)) {
+        while (retries < MANY && pace.mayRetry(nowNanos)) {
             retries++;
         }
         return retries;
