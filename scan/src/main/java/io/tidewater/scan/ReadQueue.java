@@ -158,7 +158,9 @@ public final class ReadQueue<R> {
         boolean hasGrown = waiting.size() > FEW
                 && waiting.size() - lengthAtStart > served / GROWTH_DIVISOR
                 && isStanding(nowMillis);
-        if (!hasRefused && (isShedding() || !hasGrown)) {
+        // Nobody looks at an empty queue, so its last refusal can be long past.
+        boolean isCalm = !hasRefused || (waiting.isEmpty() && elapsedMillis >= 2 * INTERVAL_MILLIS);
+        if (isCalm && (isShedding() || !hasGrown)) {
             growingIntervals = (int) Math.max(0, growingIntervals - FORGETTING * elapsedMillis / INTERVAL_MILLIS);
         } else if (served > 0 && !isShedding()) {
             growingIntervals++;

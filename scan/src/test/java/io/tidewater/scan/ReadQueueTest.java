@@ -74,6 +74,21 @@ class ReadQueueTest {
         assertThat(refusedAtOnce + refusedLater).isZero();
     }
 
+    @Test
+    void anOverloadIsForgottenThoughNobodyLooksAtTheQueueAfterIt() {
+        run(5_100, 3_000, 1_000);
+        run(300, 0, 1_000);
+        assertThat(queue.isEmpty()).isTrue();
+        forget();
+        nowMillis += 600_000;
+
+        for (int read = 0; read < 20; read++) {
+            offer();
+        }
+
+        assertThat(refusedAtOnce).isZero();
+    }
+
     private void run(int millis, int offeredPerSecond, int servedPerSecond) {
         for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
             for (long left = dueNow(offeredPerSecond); left > 0; left--) {
