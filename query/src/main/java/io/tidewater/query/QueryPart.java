@@ -35,6 +35,7 @@ import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
 import io.tidewater.sql.run.TripReads;
+import io.tidewater.sql.statement.Tokens;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +110,7 @@ public final class QueryPart implements AutoCloseable {
     private static CompletableFuture<Optional<QueryPage>> countAgainstQuota(QueryRequest request, Access access) {
         QueryQuota quota = access.quota();
         try {
-            if (quota.limitsRate() && !request.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) {
+            if (quota.limitsRate() && !Tokens.firstKeyword(request.sql()).equals("INSERT")) {
                 quota.count(System.nanoTime());
             }
             return CompletableFuture.completedFuture(Optional.empty());

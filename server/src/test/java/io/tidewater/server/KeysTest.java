@@ -274,6 +274,9 @@ class KeysTest {
         assertThat(answer.status()).isEqualTo(429);
         assertThat(answer.text()).contains("1 queries a second", "retry_after_ms");
         sql(key, "INSERT INTO rated VALUES (1)").ok();
+        for (int insert = 0; insert < 3; insert++) {
+            sql(key, "/* app=meters */ INSERT INTO rated VALUES (1)").ok();
+        }
         write(key, "rated", "p", 0).ok();
         sql(key("unrated", "read", "rated"), "FROM rated").ok();
         try (TidewaterClient client = cluster.client().key(key).build()) {

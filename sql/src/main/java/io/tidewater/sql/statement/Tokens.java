@@ -33,6 +33,11 @@ public final class Tokens {
         next = scan(0);
     }
 
+    /** The statement's first word after any comments, in capitals, or empty. */
+    public static String firstKeyword(String sql) {
+        return new Tokens(sql).keyword();
+    }
+
     /** Where a name or string with this text first stands in a statement, or -1. */
     public static int indexOf(String sql, String text) {
         for (Tokens tokens = new Tokens(sql); tokens.next.kind != Kind.END; tokens.take()) {
