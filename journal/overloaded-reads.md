@@ -100,4 +100,34 @@ The builds were cumulative, so a row's gain is its own only where the others do 
 - Callers of one statement share its line of trips, so under a flood 40% of a quiet dashboard's lookups of that shape failed.
 - A saturated node can stay cold without a restart: one served half of 9,000 a second for 24 s, with the others idle. Fewer reading threads might leave its compiler more.
 - The gains of `nice`, of the room for short tasks and of the bytes rule were not measured apart.
-- Clients of 0.4.0 keep their quadratic map and unlimited retries, and were not run against these nodes.
+- Clients of 0.4.0 keep their quadratic map and unlimited retries.
+
+## Refusals without an overload
+
+**Problem.** A Java program began 2,000 joins at once on three two-core nodes. The client of 0.4.0 got all answers in 20.7 s. With the retry budget, 1,533 failed and the program was over in 7 s.
+The nodes' queues hold 128 each, and a burst needs many retries for each answer. But a burst ends by itself, so a budget protects nothing there.
+
+| Option | Verdict |
+|---|---|
+| A larger budget, or one that each new read adds to, as in Finagle | Reasoned only. A slightly larger or slower burst spends it too |
+| Hold refused reads in the client until the budget has a token | Reasoned only. In a flood they would fail late, and not at once |
+| **Charge it only after the caller has begun more reads than were answered for 2 s** | Chosen. It is the nodes' own test of an overload. All 2,000 were answered in 20.5 s. A flood's retries are free for its first 2 s, in which a queue of trips does not yet shed |
+
+Reading the code found another. A queue looks at its last half second only when it is used, and the general path does not use an empty one. So an overload that ended abruptly on a node with no
+other queries was still in force ten minutes later, with room for two reads. An empty queue now forgets it.
+
+We guessed that places would leak after cancels, timeouts and broken connections, or that a key with one place would be refused its next query. Neither happened. Nor did a read fail at 900 lookups a second through
+pauses of 1 and 5 s and a kill, or in a cold node's first burst of 100.
+
+### The scenes again
+
+These are single runs with the new rule for the budget, on eight cores of a machine with a load average of 45 to 130. The dashboard's answers were checked, and the floods' were not.
+
+| Scene | Outcome |
+|---|---|
+| Three times the peak, one-core nodes | 3,409 prompt of a peak of 5,488, which is 62%. Write p99 88 ms, then 39 ms. 55% of the dashboard's lookups failed |
+| The same on two-core nodes, 75 s after a restart | 4,934 of 14,852, which is 33%. Write p99 96 ms |
+| A planned restart at half the peak | 1,188 of 7,426 were prompt at first, and all only after 50 s |
+| Twelve scans without a start time, and with one | Lookup p99 100 ms and 36 ms, and no dashboard read failed. 50 and 40 scans ended, on 6.9 of 7 cores |
+
+In the first three, one node was saturated while the others had a fifth to a half of their CPU idle.
