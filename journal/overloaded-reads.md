@@ -131,3 +131,7 @@ These are single runs with the new rule for the budget, on eight cores of a mach
 | Twelve scans without a start time, and with one | Lookup p99 100 ms and 36 ms, and no dashboard read failed. 50 and 40 scans ended, on 6.9 of 7 cores |
 
 In the first three, one node was saturated while the others had a fifth to a half of their CPU idle.
+
+To see what the free retries cost, one-core clients with each rule took turns at 44,000 lookups a second, for 14 s each, on the same two-core nodes. In that order, the prompt answers a second were:
+new rule none, old rule 3,304, old rule 11,804, new rule 17,755. The order mattered more than the rule, probably since each client's first flood runs cold code, so a cost is neither shown nor ruled out.
+The client of 0.4.0 got no prompt answer, and none 14 s later at 7,000 a second. Another client's lookups did not fail meanwhile, and the write p99 was 161 to 194 ms.
