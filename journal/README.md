@@ -71,6 +71,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [file-cache](file-cache.md) | A cache that trusts nothing it did not just write |
 | [second-warm-copy](second-warm-copy.md) | A second cached copy of recent files, and places for each table |
 | [stand-in-store](stand-in-store.md) | The stand-in store and local processes |
+| [store-path](store-path.md) | The round trips of a durable write, two ways to shorten them that lost, and checksums from the writer |
+| [many-tables](many-tables.md) | What 500 tables with a trickle and a view cost, and why this design cannot go under 360 requests a second |
 
 ## Reads
 

@@ -41,5 +41,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Log | No test reaches the branch of `Sequencer.judgeWritten` that settles a merged tenure by its record. Only an upgrade with over 40 takeovers in the log does | Reading |
 | Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
 | Kafka | A token does not know the topic's ID, so under the old prefix it answers for the earlier topic of that name. A record that gives no row has no token until a later one does | Reading |
+| PostgreSQL | `VALUES` that mix a DECIMAL(38) with one of more places, a DOUBLE that an INSERT stores in a DECIMAL or TEXT column, and a list of over 100 rows with nulls after IN may differ from PostgreSQL | Reading |
+| PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.

@@ -1,7 +1,7 @@
 # The way to the store: doubled looks, and checksums from the writer
 
 **Problem.** In the burst a `durable` write took 1.3 to 1.9 s at p99, where 0.3.0 took 0.8 to 1.1 s and the target is 1 s. The store answers in 50 ms at the
-median and 200 ms at p99. **The target is still missed.** What was kept takes about 80 ms off the median.
+median and 200 ms at p99. **The target is still missed.** Two ways to shorten a commit were built, and both were removed.
 
 ## Where the time goes
 
@@ -28,11 +28,11 @@ That is five to nine round trips. The surprise was that the two parallel steps t
 
 ## What is as strong
 
-- **Doubled looks** (`Looks`, kept). For a second after a seal that someone waits for, each look is sent twice at once, and the first answer counts. Both requests start where the
+- **Doubled looks** (`Looks`, removed; its code is in commit 4d0cccbf). For a second after a seal that someone waits for, each look is sent twice at once, and the first answer counts. Both requests start where the
   one did: after all uploads and before each PUT, or after the PUT. So either is a look that the old code would have trusted. A gateway that splits requests between stores
   was a stated limit, and still is. The policy's hedging does not do this job: it starts at the 93rd percentile, which is when the slowest of eight ends anyway.
 - **Early uploads** (removed). The next version was planned on the one whose pointer was moving, and uploaded meanwhile. Its looks, poll and PUT still followed the last look of
-  the one before, and it was used only if its base had won. The code and its tests are in "Upload the next commit's metadata while the pointer moves".
+  the one before, and it was used only if its base had won. The code and its tests are in commit a0ac863f.
 
 A throwaway model of three sealers and a committer, with log-normal requests, came close to the measured 0.4.0, and chose what to build:
 
@@ -77,6 +77,9 @@ requests again, nearly all of them GETs, and took 6% and 27% more CPU. In the se
 No answer was wrong. Five of the six runs missed the limit for write-to-answer. **These runs show no gain at p99.** The two bad ones had stalls of a second in plain
 acknowledgments too, like those of [the shared disk](burst-tails.md), but their cause was not traced. In the burst a file's upload takes 135 to 220 ms on average, and its encoding is long too. So the next
 step is to hurry only the partitions that someone waits for: in the model, each 100 ms of a seal is 100 ms of the answer.
+
+**Doubled looks were on main for some minutes, and then removed.** They take 80 ms off the median, but the target is the p99, where the burst showed nothing. The price was 30% to 50% more requests, and
+perhaps 6% more CPU, for any cluster with a `durable` writer. Sealing only the awaited partitions should gain more and cost less.
 
 ## Reading a new file
 

@@ -36,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,21 +123,33 @@ public final class TableStore {
      * have been applied before it, so nothing may be cleaned up. If the call fails, it may yet be applied.
      */
     public Head swap(long tableId, @Nullable Head expected, Pointer next, Deadline deadline) {
-        return swap(tableId, expected, next, _ -> {}, deadline);
+        return swap(tableId, expected, next, List.of(), () -> {}, deadline);
     }
 
     /**
-     * The same, with checks that run before each PUT, also a repeated one. If they fail, no PUT follows.
+     * The same, for a pointer that leads to new objects. They may have gone to a copy of this store, from another node or before a
+     * failover, so they are looked for before each PUT. There may be thousands, so that time is added to the deadline.
      *
-     * @param checks is given the milliseconds that are left. They may make thousands of requests, so their time is added to the deadline
+     * @param approval runs after the look, and its time is added too. If it fails, no PUT follows
+     * @throws AbsentObjects if the store lacks some
      */
-    public Head swap(long tableId, @Nullable Head expected, Pointer next, LongConsumer checks, Deadline deadline) {
+    public Head swap(
+            long tableId,
+            @Nullable Head expected,
+            Pointer next,
+            List<String> newKeys,
+            Runnable approval,
+            Deadline deadline) {
         byte[] bytes = next.toBytes();
         for (long patienceMillis = FIRST_PATIENCE_MILLIS;
                 ;
                 patienceMillis = Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS)) {
             long leftMillis = deadline.remainingMillis();
-            checks.accept(leftMillis);
+            List<String> absent = store.absent(newKeys, leftMillis);
+            if (!absent.isEmpty()) {
+                throw new AbsentObjects(store.address(), absent);
+            }
+            approval.run();
             deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(
                     Keys.pointer(tableId),

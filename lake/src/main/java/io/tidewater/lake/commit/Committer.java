@@ -35,10 +35,8 @@ public final class Committer implements AutoCloseable {
      *
      * @param revision of the definition that it was written under
      * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
-     * @param awaited whether someone waits for its rows to be durable
      */
-    public record Proposal(
-            long tableId, long incarnation, long revision, Change.Append append, boolean trickle, boolean awaited) {}
+    public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle) {}
 
     /** A later definition, which the controller may not have published yet. */
     public record Definition(TableDefinition table, long incarnation) {}
@@ -108,9 +106,6 @@ public final class Committer implements AutoCloseable {
         if (proposal.revision() > table.revision()) {
             // Iceberg's schema must never be older than a file's.
             return refuse(ErrorCode.UNAVAILABLE, "has not heard of revision " + proposal.revision());
-        }
-        if (proposal.awaited()) {
-            writer.hurry();
         }
         if (proposal.append().file() != null) {
             tricklesUntilMillis = proposal.trickle() ? Threads.nowMillis() + periodMillis * 9 / 8 : Long.MIN_VALUE;

@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.AbsentObjects;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +42,6 @@ public final class TableWriter {
     private static final long RETRY_MILLIS = 10;
     private static final long LAST_LOOK_MILLIS = 30_000;
     private static final long RELOCATE_MILLIS = 60_000;
-
-    /** Longer than a commit and the wait for it. In a stream of durable writes it also covers the merges between them. */
-    private static final long HURRY_MILLIS = 1_000;
 
     /**
      * @param version a committed version that holds the changes taken, and against which the others were refused
@@ -93,8 +90,6 @@ public final class TableWriter {
     /** As this writer last left it, or null if it must be read. */
     private TableStore.@Nullable Head lastHead;
 
-    private volatile long hurriedUntilMillis = Long.MIN_VALUE;
-
     public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
         this(tableId, catalog, settings, incarnation, term, _ -> Seen.NOTHING);
     }
@@ -113,15 +108,6 @@ public final class TableWriter {
         this.settings = settings;
         this.incarnation = incarnation;
         this.term = term;
-    }
-
-    /** Someone waits for a commit, so the next ones spend more requests to take less time. Any thread may call it. */
-    void hurry() {
-        hurriedUntilMillis = Threads.nowMillis() + HURRY_MILLIS;
-    }
-
-    private boolean isHurried() {
-        return Threads.nowMillis() < hurriedUntilMillis;
     }
 
     /** Commits the first version, unless the table has a pointer. */
@@ -287,19 +273,10 @@ public final class TableWriter {
                 .toList();
         String root = Keys.root(tableId, pointer.commit());
         Runnable approval = testimony.askAbout(root);
-        // They may have gone to a copy of this store, from another node or before a failover.
-        LongConsumer checks = timeoutMillis -> {
-            List<String> absent = Looks.absent(objects, newKeys, isHurried(), timeoutMillis);
-            if (!absent.isEmpty()) {
-                throw new AbsentObjects(objects.address(), absent);
-            }
-            approval.run();
-        };
-        TableStore.Head after = store.swap(tableId, head, pointer, checks, deadline);
+        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, deadline);
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
-                || !Looks.absent(objects, List.of(root), isHurried(), LAST_LOOK_MILLIS)
-                        .isEmpty()) {
+                || !objects.absent(List.of(root), LAST_LOOK_MILLIS).isEmpty()) {
             return null;
         }
         lastHead = after;

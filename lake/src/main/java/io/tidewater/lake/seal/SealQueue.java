@@ -45,23 +45,21 @@ public final class SealQueue {
     public record Load(long tableBytes, long nodeBytes, double pressure) {}
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */
-    public record Attempt(long sealId, long round, Change.Append append, boolean trickle, boolean awaited) {}
+    public record Attempt(long sealId, long round, Change.Append append, boolean trickle) {}
 
     private static final class Seal {
         final long id;
         final List<Change.Span> spans;
         final long bytes;
         final boolean trickle;
-        final boolean awaited;
         Change.@Nullable Append uploaded;
         boolean sent;
         long answeredVersion = NEVER;
         long remindAtMillis;
 
-        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle, boolean awaited, long takenMillis) {
+        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle, long takenMillis) {
             this.remindAtMillis = takenMillis + OVERDUE_MILLIS;
             this.trickle = trickle;
-            this.awaited = awaited;
             this.id = id;
             this.spans = spans;
             this.bytes = bytes;
@@ -176,11 +174,11 @@ public final class SealQueue {
     public long taken(List<Change.Span> spans, long bytes, long nowMillis) {
         lastTakeMillis = nowMillis;
         rowsSinceMillis = NEVER;
-        if (!spans.isEmpty()) {
-            seals.add(new Seal(++lastId, spans, bytes, trickleDue, urgent, nowMillis));
-        }
         // A take that was cut short by size may have left behind the rows that someone waits for.
         urgent &= bytes >= settings.sealMaxBytes() / 2;
+        if (!spans.isEmpty()) {
+            seals.add(new Seal(++lastId, spans, bytes, trickleDue, nowMillis));
+        }
         return lastId;
     }
 
@@ -220,7 +218,7 @@ public final class SealQueue {
             }
             if (!seal.sent) {
                 seal.sent = true;
-                attempts.add(new Attempt(seal.id, round, seal.uploaded, seal.trickle, seal.awaited));
+                attempts.add(new Attempt(seal.id, round, seal.uploaded, seal.trickle));
             }
         }
         return attempts;

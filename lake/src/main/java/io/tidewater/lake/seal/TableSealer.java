@@ -395,8 +395,8 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private void send(SealQueue.Attempt attempt, String committer) {
-        Committer.Proposal proposal = new Committer.Proposal(
-                tableId, incarnation, revision, attempt.append(), attempt.trickle(), attempt.awaited());
+        Committer.Proposal proposal =
+                new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
         services.node()
                 .peers()
                 .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)

@@ -1,9 +1,9 @@
-package io.tidewater.lake.commit;
+package io.tidewater.lake.catalog;
 
 import java.util.List;
 
 /** A pointer was not sent, or not sent again, because the store lacks objects that it leads to. */
-final class AbsentObjects extends RuntimeException {
+public final class AbsentObjects extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final transient List<String> keys;
@@ -14,7 +14,7 @@ final class AbsentObjects extends RuntimeException {
         this.keys = keys;
     }
 
-    List<String> keys() {
+    public List<String> keys() {
         return keys;
     }
 }
