@@ -92,19 +92,22 @@ class MirroredReadsTest {
     void rowsWithoutATimeAreTheLatestIfNullsComeFirst() {
         String table = "timeless";
         client.query("CREATE TABLE timeless (id INTEGER, k BIGINT, ts TIMESTAMP) WITH (key = 'k', time = 'ts')");
-        IntFunction<Token> write = timeless -> client.query(
-                        "INSERT INTO timeless SELECT $1 + i, i % 25, CASE WHEN i >= $2 THEN $3 END FROM range(150) r(i)",
-                        rowNumber += 150, timeless, start)
-                .write()
-                .orElseThrow()
-                .token();
+        IntFunction<Token> write = timeless -> {
+            rowNumber += 150;
+            return client.query(
+                            "INSERT INTO timeless SELECT $1 + i, i % 25, CASE WHEN i >= $2 THEN $3 END FROM range(150) r(i)",
+                            rowNumber, timeless, start)
+                    .write()
+                    .orElseThrow()
+                    .token();
+        };
         client.query("INSERT INTO timeless SELECT -i, 100 + i, '2020-01-01' FROM range(200000) r(i)");
         client.whenReached("durable", List.of(write.apply(KEYS / 2))).join();
         client.whenReached("replicated", List.of(write.apply(3))).join();
         long bytes = total("mirror_bytes");
         for (String rest : List.of("", "AND ts >= '%s'".formatted(start))) {
-            String sql = "SELECT id, ts FROM %s WHERE k = $1 %s ORDER BY ts DESC NULLS FIRST, id DESC LIMIT 5";
-            compareUntilMirrored(key -> Query.of(sql.formatted(table, rest), key), () -> write.apply(1));
+            String sql = "SELECT id, ts FROM %s WHERE k = $1 %s ORDER BY ts DESC NULLS FIRST, id DESC LIMIT 5".formatted(table, rest);
+            compareUntilMirrored(key -> Query.of(sql, key), () -> write.apply(1));
         }
         assertThat(total("mirror_bytes")).as("no old rows").isLessThan(bytes + (4 << 20));
         client.query("DROP TABLE timeless PURGE");
