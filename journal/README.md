@@ -140,6 +140,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [keys-and-principals](keys-and-principals.md) | Revocable keys, principals and TLS |
 | [kafka-sink](kafka-sink.md) | Why the offset is in the bookmark, how gaps are told from loss, and the sink's speed |
 | [histograms-and-the-last-hour](histograms-and-the-last-hour.md) | Histograms, lag as a metric, and the console's history |
+| [text-ingest](text-ingest.md) | What JSON Lines, CSV and `COPY` cost to decode, and why a million rows for each CPU-second is still missed |
 
 ## Testing
 

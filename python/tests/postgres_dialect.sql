@@ -65,6 +65,9 @@ REFUSED SELECT "K", k FROM (SELECT 1 AS "K", 2 AS k) q
 REFUSED WITH q AS (SELECT n, -n AS "N" FROM compared) SELECT "N" FROM q ORDER BY 1
 REFUSED SELECT n, -n AS "N" FROM compared ORDER BY n
 SELECT n, -n AS "N" FROM compared ORDER BY id
+REFUSED SELECT -n AS "N" FROM compared ORDER BY n
+SELECT -n AS "N" FROM compared ORDER BY "N"
+SELECT n AS "N" FROM compared ORDER BY n
 SELECT count, sum FROM (SELECT count(*), sum(n) FROM compared) q
 SELECT ts::date, count(*), count(n) FROM compared GROUP BY ts::date HAVING ts::date > '2027-02-01' ORDER BY {{ts::date|1|ts|count(*), 1}}
 SELECT n::text FROM compared WHERE n > -9 ORDER BY {{n|n + 0|compared.n}} DESC

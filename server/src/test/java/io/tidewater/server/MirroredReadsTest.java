@@ -106,7 +106,8 @@ class MirroredReadsTest {
         client.whenReached("replicated", List.of(write.apply(3))).join();
         long bytes = total("mirror_bytes");
         for (String rest : List.of("", "AND ts >= '%s'".formatted(start))) {
-            String sql = "SELECT id, ts FROM %s WHERE k = $1 %s ORDER BY ts DESC NULLS FIRST, id DESC LIMIT 5".formatted(table, rest);
+            String sql = "SELECT id, ts FROM %s WHERE k = $1 %s ORDER BY ts DESC NULLS FIRST, id DESC LIMIT 5"
+                    .formatted(table, rest);
             compareUntilMirrored(key -> Query.of(sql, key), () -> write.apply(1));
         }
         assertThat(total("mirror_bytes")).as("no old rows").isLessThan(bytes + (4 << 20));

@@ -276,6 +276,9 @@ final class Blocks {
                     ? path.size() == 1 && Identifiers.same(items.get(index).name(), path.getFirst())
                     : key.value().equals(items.get(index).value()) && !(key.value() instanceof Expr.Literal);
             place = isSame ? index : -1;
+            if (isSame && key.value() instanceof Expr.Name(List<String> path)) {
+                requireLabelIsMeant(items.get(index), path.getFirst(), names);
+            }
         }
         Term own = expressions.translate(key.value(), names);
         Term value = place < 0 ? own : values.get(place);
@@ -292,6 +295,18 @@ final class Blocks {
                 isNumbered ? Expr.Literal.of(place + 1L) : own.expr(),
                 key.descending(),
                 key.nullsFirst() && !hasNoNulls);
+    }
+
+    /** In PostgreSQL, {@code ORDER BY n} passes over a label {@code "N"}, and takes the column. */
+    private static void requireLabelIsMeant(Item item, String key, Namespace names) {
+        String label = item.name();
+        if (!label.equals(key)
+                && !label.equals(Identifiers.fold(label))
+                && !item.value().equals(Expr.Name.of(key))
+                && names.from().stream().anyMatch(column -> Identifiers.same(column.name(), key))) {
+            throw SqlErrors.notAsInPostgres(
+                    "A label and a column whose names differ only in case", "rename " + Identifiers.quote(label));
+        }
     }
 
     private static boolean isCompared(Expr column, @Nullable Expr where) {
