@@ -43,5 +43,6 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Kafka | A token does not know the topic's ID, so under the old prefix it answers for the earlier topic of that name. A record that gives no row has no token until a later one does | Reading |
 | PostgreSQL | `VALUES` that mix a DECIMAL(38) with one of more places, a DOUBLE that an INSERT stores in a DECIMAL or TEXT column, and a list of over 100 rows with nulls after IN may differ from PostgreSQL | Reading |
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
+| Reads | `TableSizes.exceeds` counts all hot rows whatever the start time, so a slow store's backlog can make a dashboard's query long. A trip that fetches a file holds up its other 63 reads. A key's `concurrent_queries` is checked only after planning | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
