@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,23 @@ class UpkeepTest {
         cluster.awaitNoGarbage();
         cluster.assertAllDurable();
         assertThat(cluster.outside.current().snapshots()).hasSize(1);
+    }
+
+    @Test
+    void aTricklesGarbageIsDeletedWhileItLastsAndWhollyAfterward() {
+        start(Tables.readings(3), "seal.interval", "200ms");
+        Set<String> seen = new HashSet<>();
+        for (int row = 0; row < 12; row++) {
+            // Nobody hurries these, so each is sealed as a trickle.
+            cluster.write(row % 3, row);
+            cluster.awaitDurable();
+            seen.addAll(cluster.store.keys(Keys.table(Tables.ID)));
+        }
+        assertThat(cluster.store.keys(Keys.table(Tables.ID))).hasSizeLessThan(seen.size() - 30);
+
+        awaitFiles(1);
+        cluster.awaitNoGarbage();
+        cluster.assertAllDurable();
     }
 
     @Test
