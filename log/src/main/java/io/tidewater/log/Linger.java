@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class Linger {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
 
-    /** Whoever sends them, lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
+    /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
     private static final int FEW_WRITES_PER_TICK = 40;
 
     private static final int MANY_WRITES_PER_TICK = 200;
@@ -30,10 +30,8 @@ final class Linger {
     private final long maxNanos;
     private final BitSet inRound = new BitSet(SENDER_BITS);
     private final BitSet recent = new BitSet(SENDER_BITS);
-    private final PacedSenders pacedSenders;
 
     private int writesThisTick;
-    private boolean paced;
     private boolean largeCluster;
     private boolean crowded;
     private long countedNanos;
@@ -42,17 +40,14 @@ final class Linger {
         minNanos = TimeUnit.MICROSECONDS.toNanos(minMicros);
         maxNanos = Math.min(TICK_NANOS, TimeUnit.MICROSECONDS.toNanos(maxMicros));
         countedNanos = nowNanos;
-        pacedSenders = new PacedSenders(nowNanos);
     }
 
     void setClusterSize(int nodes) {
         largeCluster = nodes > SMALL_CLUSTER_NODES;
     }
 
-    void noteWrite(int producerHash, int partition, long bytes, long roundNanos) {
-        inRound.set((producerHash + partition) & (SENDER_BITS - 1));
-        // Writes without a producer go to any partition, and may all be one client's.
-        pacedSenders.noteWrite(producerHash, bytes, roundNanos);
+    void noteWrite(int senderHash) {
+        inRound.set(senderHash & (SENDER_BITS - 1));
     }
 
     void endRound() {
@@ -64,15 +59,13 @@ final class Linger {
     /** Returns the nanoseconds to linger until the next tick. */
     long tick(long nowNanos) {
         if (nowNanos - countedNanos >= CROWD_NANOS) {
-            paced = pacedSenders.endPeriod(nowNanos - countedNanos, nowNanos);
             countedNanos = nowNanos;
             crowded = largeCluster && recent.cardinality() >= CROWD_SENDERS;
             recent.clear();
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long byRate = maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
-        long nanos = crowded ? 2 * maxNanos : paced ? maxNanos : byRate;
+        long nanos = crowded ? 2 * maxNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,7 @@ final class LogThread implements Executor {
     private static final int TASK_BYTES = 256;
 
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
-    private record Task(Runnable work, Runnable reject, long bytes, int producerHash, int partition) {}
+    private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
 
     private final EventExecutor loop;
 
@@ -129,14 +129,14 @@ final class LogThread implements Executor {
     }
 
     void submit(Runnable work, Runnable reject, long bytes) {
-        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0, 0));
+        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0));
         wake();
     }
 
     /** One thread's writes keep their order. */
-    void submitWrite(Runnable work, Runnable reject, long bytes, String producer, int partition) {
+    void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash) {
         // While small writes linger a round is never far off, so only a full turn is worth one of its own.
-        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, producer.hashCode(), partition)) >= TURN_BYTES) {
+        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash)) >= TURN_BYTES) {
             urgentWrite = true;
         }
         if (urgentWrite || lingerNanos == 0) {
@@ -205,7 +205,7 @@ final class LogThread implements Executor {
             urgentWrite = false;
             roundNanos = now;
             long waitingBytes = queuedBytes.get();
-            runSome(writes, write -> linger.noteWrite(write.producerHash(), write.partition(), write.bytes(), now));
+            runSome(writes, linger::noteWrite);
             linger.endRound();
             if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
                 urgentWrite = true;
@@ -239,10 +239,10 @@ final class LogThread implements Executor {
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }
 
-    private void runSome(Queue<Task> queue, Consumer<Task> counter) {
+    private void runSome(Queue<Task> queue, IntConsumer senders) {
         long bytes = 0;
         for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ) {
-            counter.accept(task);
+            senders.accept(task.senderHash());
             bytes += task.bytes();
             try {
                 task.work().run();

@@ -79,8 +79,7 @@ final class QueuedLogs implements PartitionLogs {
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
-                request.producer(),
-                request.partition());
+                request.producer().hashCode() + request.partition());
         return call.answer();
     }
 
@@ -108,7 +107,10 @@ final class QueuedLogs implements PartitionLogs {
         }
         Call<T> call = call(request.timeoutMillis());
         thread.submitWrite(
-                () -> question.accept(request, call), () -> call.refuse(stopped()), 0, request.producer(), 0);
+                () -> question.accept(request, call),
+                () -> call.refuse(stopped()),
+                0,
+                request.producer().hashCode());
         return call.answer();
     }
 
