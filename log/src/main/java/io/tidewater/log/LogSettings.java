@@ -34,9 +34,12 @@ final class LogSettings {
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
             4_000,
-            "While 500 or more small writes arrive each second from producers that do not await each answer, "
-                    + "or thousands from any, the log gathers them for up to this long before it writes and "
+            "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. Beyond 24 nodes, it gathers those of 32 or more producers for twice as long. 0 turns that off.");
+    /**
+     * A linger of 4 ms halved the CPU at 1,500 writes a second on a node. It is off because it slows writers that await each answer.
+     * Turn it on where all write by their own clocks: see journal/row-path-small-steps.md.
+     */
     static final Setting<Integer> MIN_LINGER_MICROS = Setting.count(
             "log.min_linger_micros",
             0,
