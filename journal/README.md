@@ -23,7 +23,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [cpu-floor](cpu-floor.md) | Where the burst's CPU goes, against the floor |
 | [row-path-third-pass](row-path-third-pass.md) | A third pass over that CPU |
 | [five-minutes-on-one-disk](five-minutes-on-one-disk.md) | What five minutes of the burst showed that 20 s did not |
-| [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, and a third less garbage |
+| [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, which halved the CPU but slowed pools of threads; a third less garbage |
 
 ## Overload and outages
 
