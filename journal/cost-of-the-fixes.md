@@ -69,3 +69,21 @@ No answer was wrong or unchecked. 0.3.0's first run also missed write-to-answer 
 
 So a durable acknowledgment takes about 0.3 s longer, and the burst 5% to 12% more CPU for a row at the median. It missed its limit for write-to-answer in nine of eighteen runs, against four of eighteen. Its raw aggregates' tail is up to twice as long. The cost was not traced to single fixes. The likely ones are the checksum of each log record that
 is read back, smaller sort slices, and scans that wait for memory. These runs are short, and do not replace those of 170 s behind the manual's figures.
+
+## The fixes after 0.4.0
+
+Commit 999b92ba has the fixes of 0.4.0's known bugs, admission of reads, histograms, and [the smaller garbage](row-path-small-steps.md). It was timed against 0.4.0 alternately, on a 32-core machine of its own:
+
+`bench/measure halyard:20,halyard-burst:60 --warmup 25 --set node.real_time=false`
+
+| | 0.4.0 | 999b92ba |
+|---|---|---|
+| Seconds that the machine's CPUs waited for their host | 181; 109; 11 | 271; 2; 19 |
+| `halyard`, thousand rows for each CPU-second | 182; 227; 213 | 239; 205; 208 |
+| `halyard`, write-to-answer p99, ms | 173; 28; 31 | 27; 31; 32 |
+| Burst, thousand rows for each CPU-second | 334; 400; 414 | 393; 454; 439 |
+| Burst, write-to-answer p99, ms (limit 100) | 302; 127; 133 | 192; 63; 61 |
+| Burst, durable ack p99, ms | 2,088; 1,308; 1,323 | 1,310; 1,218; 1,289 |
+
+No answer was wrong. The steady load is unchanged. The burst's median is 10% better, but the ranges overlap, and the one calm pair differs by 6%. So the fixes cost nothing that shows, and a gain is likely but not proved.
+These runs are too short to show the rewrites that a burst leaves for later.
