@@ -14,6 +14,7 @@ dependencies:
   - pyarrow
   - pyiceberg=0.11
   - pytest
+  - pytest-xdist
   - ruff
   - selenium
   - shellcheck
