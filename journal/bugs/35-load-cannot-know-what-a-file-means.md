@@ -39,3 +39,15 @@ One CSV and one JSON Lines sample were rewritten in 124 ways, as spreadsheets an
 Full-width digits and the negatives `(17.75)` and `17.75-` were refused by a numeric column, and made a new one TEXT. They are now numbers. A new column needs a fraction somewhere, because `(1)` and `2-` are also footnotes and grades.
 It needs a plain number too: at first a column of standard errors, `(0.05)`, silently became negative. Judging each field alone had also left a column of accounts TEXT for one `(2)`.
 Left as they were: a cell such as `#DIV/0!` makes a new column TEXT, and `""` is the empty text even where the writer quotes everything.
+
+## Totals anywhere
+
+Totals at the top, or with more rows or over two notes below them, still loaded in silence. So did subtotals once `--footer-rows 1` had removed the grand total.
+
+Dropping "and the file ends with one" from the rule for subtotals is too little: one group without a subtotal, or one note in a numeric column, spoils a sum over the whole file.
+Matching any two or more neighbours is too much: a filling station called Total would often follow a 1 and a 2.
+`Subtotals` replaces that rule. Rows are marked by a word for total to the left of the number (so the ID of `3,Total Recall` is none), or else by an empty first field.
+A marked row adds up if it holds the sum of the whole run above or below it, or of all rows above. The load stops if half of them do. Averages are passed over.
+
+Statistics that list Total, Male and Female are now asked about, which reverses the choice above. They have the same bytes as a report with its totals first, and they do double a sum.
+`--keep-totals` answers the question, and can go with `--footer-rows 2`. Still missed away from the end: totals under an unknown word, and ones that do not add up.

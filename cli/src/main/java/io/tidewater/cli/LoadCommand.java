@@ -83,6 +83,9 @@ final class LoadCommand extends Subcommand {
             description = "How many of each CSV file's last rows, such as totals, to leave out.")
     private @Nullable Integer footerRows;
 
+    @Option(names = "--keep-totals", description = "Loads a CSV file's totals and subtotals like its other rows.")
+    private boolean keepTotals;
+
     @Option(
             names = "--quotes",
             paramLabel = "enclosing|literal",
@@ -141,7 +144,8 @@ final class LoadCommand extends Subcommand {
                 keepsEmptyRows,
                 given,
                 nullTexts,
-                skippedColumns);
+                skippedColumns,
+                keepTotals);
         Target target = cluster.target();
         try (TidewaterClient client = target.newClient().build()) {
             new Loader(client, table, options, out(), err()).load(files);

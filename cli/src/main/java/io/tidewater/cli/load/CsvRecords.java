@@ -272,8 +272,8 @@ final class CsvRecords implements Records {
     }
 
     @Override
-    public boolean mayEndWithTotals() {
-        return options.footerRows() == null;
+    public boolean mayHaveTotals() {
+        return true;
     }
 
     @Override

@@ -114,8 +114,8 @@ final class FolderRecords implements Records {
     }
 
     @Override
-    public boolean mayEndWithTotals() {
-        return file.mayEndWithTotals();
+    public boolean mayHaveTotals() {
+        return file.mayHaveTotals();
     }
 
     @Override

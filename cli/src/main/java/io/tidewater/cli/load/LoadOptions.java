@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param given how numbers and dates are spelled, where the user says so
  * @param nullTexts fields that mean null, besides the usual ones
  * @param skippedColumns the files' columns to leave out
+ * @param keepsTotals whether rows of totals are loaded like any other
  */
 public record LoadOptions(
         boolean create,
@@ -28,7 +29,8 @@ public record LoadOptions(
         @Nullable Boolean keepsEmptyRows,
         Set<Convention> given,
         List<String> nullTexts,
-        List<String> skippedColumns) {
+        List<String> skippedColumns,
+        boolean keepsTotals) {
     boolean skips(String column) {
         return skippedColumns.stream().anyMatch(column::equalsIgnoreCase);
     }
@@ -50,6 +52,7 @@ public record LoadOptions(
                 keepsEmptyRows,
                 given,
                 nullTexts,
-                skipped);
+                skipped,
+                keepsTotals);
     }
 }

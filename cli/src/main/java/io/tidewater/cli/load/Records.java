@@ -101,8 +101,8 @@ interface Records extends AutoCloseable {
         return false;
     }
 
-    /** Whether the file could be a spreadsheet's, and nobody has said what its last rows are. */
-    default boolean mayEndWithTotals() {
+    /** Whether the file could be a spreadsheet's. */
+    default boolean mayHaveTotals() {
         return false;
     }
 

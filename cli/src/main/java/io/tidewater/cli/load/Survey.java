@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -75,7 +76,7 @@ final class Survey {
         this.schema = schema;
         this.options = options;
         this.lastRowWithValue = new long[schema == null ? 0 : schema.lastFieldId() + 1];
-        this.totals = new Totals(records.mayEndWithTotals() ? records.names() : List.of(), records.folderColumnCount());
+        this.totals = new Totals(looksForTotals() ? records.names() : List.of(), records.folderColumnCount());
     }
 
     /** Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous. */
@@ -89,10 +90,19 @@ final class Survey {
                     whole.append(part);
                     progress.accept(whole.rowCount);
                 });
-        if (records.mayEndWithTotals()) {
-            whole.totals.refuse(whole::isTextByLastRow);
+        if (whole.looksForTotals()) {
+            if (options.footerRows() == null) {
+                whole.totals.refuseAnywhere(true);
+                whole.totals.refuseFooter(whole::isTextByLastRow);
+            }
+            whole.totals.refuseAnywhere(false);
         }
         return whole;
+    }
+
+    /** {@code --footer-rows 0} says that every row is wanted. */
+    private boolean looksForTotals() {
+        return records.mayHaveTotals() && !options.keepsTotals() && !Objects.equals(options.footerRows(), 0);
     }
 
     private boolean isTextByLastRow(int column) {

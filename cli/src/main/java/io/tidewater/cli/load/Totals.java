@@ -4,11 +4,15 @@ import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk. */
@@ -17,45 +21,73 @@ final class Totals {
             "(grand |sub-?)?tota(ls?|le|lt|al)|sum|summe|suma|soma|somme|gesamt(summe)?|razem|итого|всего|[合总總][计計]";
     private static final Pattern LABEL = Pattern.compile("(?iU)\\W*(" + WORDS + ")\\W*");
     private static final Pattern WITHIN_LABEL = Pattern.compile("(?iU)\\b(" + WORDS + ")\\b");
+    private static final Pattern STATISTIC =
+            Pattern.compile("(?i)\\W*(average|avg|mean|median|count|mittel(wert)?|moyenne|promedio)\\W*");
     private static final int MAX_LABEL_CHARS = 20;
     private static final int MAX_HEAD_CHARS = 60;
 
     /** An average or a remark may follow the totals. */
     private static final int MAX_FOOTER_ROWS = 3;
 
-    /** Subtotals of one or two levels, and a grand total, each add up to the other rows once. */
-    private static final int MAX_LEVELS = 3;
-
-    /** A spreadsheet adds up more digits than it shows. */
-    private static final double TOLERANCE = 1e-3;
+    /** A column is searched for subtotals until a chunk has shown so many more texts in it than numbers. */
+    private static final int MAX_NOTES = 32;
 
     private static final List<Convention> CONVENTIONS = Convention.of(ColumnType.DOUBLE);
+
+    /** One column under one convention, with rows marked by a word for total, and apart from that by an empty first field. */
+    private record Marked<T>(T byWord, T byBlank) {
+        static <T> List<Marked<T>> byConvention(Supplier<T> empty) {
+            return CONVENTIONS.stream()
+                    .map(_ -> new Marked<>(empty.get(), empty.get()))
+                    .toList();
+        }
+    }
+
+    /** What a row says to the left of a field. */
+    private static final class Head {
+        boolean isBlank;
+        boolean saysTotal;
+        boolean isStatistic;
+    }
 
     /** What one column holds. */
     private static final class Tally {
         /** By convention. NaN once a field is no number under it. */
         final double[] sums = new double[CONVENTIONS.size()];
 
-        /** The same, of the rows that are {@link Totals#isHeaded headed} as totals. */
-        final double[] headedSums = new double[CONVENTIONS.size()];
+        final int[] excessTexts = new int[CONVENTIONS.size()];
+        final List<Marked<Subtotals.Chunk>> seen = Marked.byConvention(Subtotals.Chunk::new);
+        final List<Marked<Subtotals>> subtotals = Marked.byConvention(Subtotals::new);
 
         long values;
         long addends;
         long labels;
 
-        void add(String field, boolean isHeaded) {
+        /** Puts the field's number under each convention, or NaN, into {@code numbers}, and tells whether it has any. */
+        boolean add(String field, double[] numbers) {
             values++;
             boolean isAddend = false;
+            boolean isNumber = false;
             for (int index = 0; index < sums.length; index++) {
-                if (!Double.isNaN(sums[index])) {
-                    double number = numberOf(field, CONVENTIONS.get(index));
-                    sums[index] += number;
-                    headedSums[index] += isHeaded ? number : 0;
-                    isAddend |= number != 0;
-                }
+                double number = excessTexts[index] < MAX_NOTES ? numberOf(field, CONVENTIONS.get(index)) : Double.NaN;
+                numbers[index] = number;
+                excessTexts[index] += Double.isNaN(number) ? 1 : -1;
+                isNumber |= !Double.isNaN(number);
+                isAddend |= number != 0 && !Double.isNaN(sums[index]);
+                sums[index] += number;
             }
             addends += isAddend ? 1 : 0;
             labels += !isNumeric() && isLabel(field) ? 1 : 0;
+            return isNumber;
+        }
+
+        void addToRuns(Row row, Head head, double[] numbers) {
+            for (int index = 0; index < numbers.length; index++) {
+                if (!head.isStatistic && !Double.isNaN(numbers[index])) {
+                    seen.get(index).byWord().add(row, numbers[index], head.saysTotal);
+                    seen.get(index).byBlank().add(row, numbers[index], head.isBlank);
+                }
+            }
         }
 
         void append(Tally later) {
@@ -64,7 +96,8 @@ final class Totals {
             labels += later.labels;
             for (int index = 0; index < sums.length; index++) {
                 sums[index] += later.sums[index];
-                headedSums[index] += later.headedSums[index];
+                subtotals.get(index).byWord().append(later.seen.get(index).byWord());
+                subtotals.get(index).byBlank().append(later.seen.get(index).byBlank());
             }
         }
 
@@ -84,21 +117,16 @@ final class Totals {
                         double[] numbers = lastFields.stream()
                                 .mapToDouble(field -> numberOf(field, CONVENTIONS.get(index)))
                                 .toArray();
-                        return agree(sums[index] - Arrays.stream(numbers).sum(), numbers[0]);
+                        return Subtotals.agree(
+                                sums[index] - Arrays.stream(numbers).sum(), numbers[0]);
                     });
         }
 
-        /** Whether the headed rows count the others once more, or several times. */
-        boolean hasSubtotals() {
-            return IntStream.range(0, sums.length)
-                    .anyMatch(index -> IntStream.rangeClosed(1, MAX_LEVELS)
-                            .anyMatch(levels -> agree(levels * (sums[index] - headedSums[index]), headedSums[index])));
-        }
-
-        private static boolean agree(double sum, double shown) {
-            double error = Math.abs(sum - shown);
-            return error < TOLERANCE * Math.abs(shown)
-                    && (error == 0 || sum != Math.rint(sum) || shown != Math.rint(shown));
+        Optional<Subtotals.Found> findSubtotals() {
+            return subtotals.stream()
+                    .flatMap(marked -> Stream.of(marked.byWord(), marked.byBlank()))
+                    .flatMap(each -> each.finish().stream())
+                    .max(Comparator.comparingLong(Subtotals.Found::count));
         }
     }
 
@@ -107,7 +135,6 @@ final class Totals {
     private final List<Tally> tallies;
     private final List<Row> lastRows = new ArrayList<>();
     private long rowCount;
-    private long headedRowCount;
 
     /** The columns before {@code firstColumn} are not the file's own. */
     Totals(List<String> names, int firstColumn) {
@@ -117,13 +144,18 @@ final class Totals {
     }
 
     void see(List<Row> chunk) {
+        double[] numbers = new double[CONVENTIONS.size()];
         for (Row row : chunk) {
-            boolean isHeaded = isHeaded(row);
-            headedRowCount += isHeaded ? 1 : 0;
+            Head head = new Head();
+            head.isBlank = firstColumn < names.size() && valueOf(row, firstColumn) == null;
+            // Texts are read only once a number follows them, so last columns of prose cost nothing.
+            int unread = firstColumn;
             for (int column = firstColumn; column < names.size(); column++) {
                 String field = valueOf(row, column);
-                if (field != null) {
-                    tallies.get(column).add(field, isHeaded);
+                if (field != null && tallies.get(column).add(field, numbers)) {
+                    readHead(row, unread, column, head);
+                    unread = column + 1;
+                    tallies.get(column).addToRuns(row, head, numbers);
                 }
             }
         }
@@ -131,13 +163,12 @@ final class Totals {
         keepLast(chunk);
     }
 
-    /** Goes on with what another saw in the rows that follow. */
+    /** Goes on with what another saw in the next chunk. */
     void append(Totals later) {
         for (int column = 0; column < names.size(); column++) {
             tallies.get(column).append(later.tallies.get(column));
         }
         rowCount += later.rowCount;
-        headedRowCount += later.headedRowCount;
         keepLast(later.lastRows);
     }
 
@@ -152,21 +183,35 @@ final class Totals {
     }
 
     /**
+     * Fails if the file has totals anywhere.
+     *
+     * @param sparesFooter whether to pass over a single one among the last rows, which {@code --footer-rows} can leave out
+     */
+    void refuseAnywhere(boolean sparesFooter) throws IOException {
+        for (int column = firstColumn; column < names.size(); column++) {
+            Subtotals.Found found = tallies.get(column).findSubtotals().orElse(null);
+            if (found != null && !(sparesFooter && found.count() == 1 && isInFooter(found.first()))) {
+                throw new IOException(
+                        "%s, column %s: '%s' is a total of other rows, and would count them again; remove the rows of totals, or load them with --keep-totals"
+                                .formatted(found.first().place(), names.get(column), textOf(found.first(), column)));
+            }
+        }
+    }
+
+    private boolean isInFooter(Row row) {
+        return row.number() >= lastRows.getFirst().number();
+    }
+
+    /**
      * Fails if the file could end with totals.
      *
      * @param isTextByLastRow whether a new column would have another type without the last row
      */
-    void refuse(IntPredicate isTextByLastRow) throws IOException {
+    void refuseFooter(IntPredicate isTextByLastRow) throws IOException {
         if (rowCount < 2) {
             return;
         }
         Row last = lastRows.getLast();
-        int repeated = first(last, column -> tallies.get(column).hasSubtotals());
-        if (headedRowCount > 1 && isHeaded(last) && repeated >= 0) {
-            throw new IOException(
-                    "%s, column %s: '%s' ends %d rows of subtotals, which count the other rows again; remove them, or load them with --footer-rows 0"
-                            .formatted(last.place(), names.get(repeated), textOf(last, repeated), headedRowCount));
-        }
         for (int count = (int) Math.min(lastRows.size(), rowCount - 1); count > 0; count--) {
             List<Row> footer = lastRows.subList(lastRows.size() - count, lastRows.size());
             int label = labelIn(footer);
@@ -231,14 +276,22 @@ final class Totals {
                         && tallies.get(column).values >= Math.max(1, rowCount - MAX_FOOTER_ROWS));
     }
 
-    /** Whether its first value is like {@code Subtotal} or {@code North total}. */
-    private boolean isHeaded(Row row) {
-        for (int column = firstColumn; column < names.size(); column++) {
+    /** Adds what these columns say, such as {@code Subtotal} or {@code North total}. */
+    private static void readHead(Row row, int from, int to, Head head) {
+        for (int column = from; column < to; column++) {
             String field = valueOf(row, column);
-            if (field != null) {
-                return field.length() <= MAX_HEAD_CHARS
-                        && field.chars().anyMatch(Character::isLetter)
-                        && WITHIN_LABEL.matcher(field).find();
+            if (field != null && field.length() <= MAX_HEAD_CHARS && hasWord(field)) {
+                head.saysTotal |= WITHIN_LABEL.matcher(field).find();
+                head.isStatistic |= STATISTIC.matcher(field).matches();
+            }
+        }
+    }
+
+    /** Spares times and most codes the patterns. */
+    private static boolean hasWord(String field) {
+        for (int index = 1; index < field.length(); index++) {
+            if (Character.isLetter(field.charAt(index)) && Character.isLetter(field.charAt(index - 1))) {
+                return true;
             }
         }
         return false;

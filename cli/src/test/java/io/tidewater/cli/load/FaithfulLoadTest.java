@@ -89,6 +89,9 @@ class FaithfulLoadTest {
             v¶1¶2¶4¶8¶16¶32¶64¶128¶256¶512¶1024          |                  |             | 1¶2¶4¶8¶16¶32¶64¶128¶256¶512¶1024
             at,v¶08:00,1¶09:00,1¶10:00,1¶11:00,3         |                  |             | 08:00,1¶09:00,1¶10:00,1¶11:00,3
             n,shop,v¶7,Shell,40¶8,Total,38¶9,BP,41       |                  |             | 7,Shell,40¶8,Total,38¶9,BP,41
+            a,b¶Total,5¶x,2¶y,3¶Draft,                   |                  | totals      | Total,5¶x,2¶y,3¶Draft,null
+            n,s¶1,Up¶2,It¶3,Total Recall¶4,Us            |                  |             | 1,Up¶2,It¶3,Total Recall¶4,Us
+            s,n¶BP,1¶Q8,1¶Total,2¶BP,3¶Total,1¶Total,4¶Q8,2 |               |             | BP,1¶Q8,1¶Total,2¶BP,3¶Total,1¶Total,4¶Q8,2
             n,fn¶1,min¶2,max¶3,avg¶4,sum                 |                  |             | 1,min¶2,max¶3,avg¶4,sum
             a,b¶x,1¶Total,1¶y,4¶Total,4                  |                  | footer0     | x,1¶Total,1¶y,4¶Total,4
             n,s¶1,"Flat 4¶12, Rue Haute"                 |                  |             | `1,Flat 4↵12, Rue Haute`
@@ -141,8 +144,16 @@ class FaithfulLoadTest {
             s\tt¶"hum\ta¶5"\tb¶x\ty        |                     | lines 2 to 3 could be one row
             n,s¶1,"hum¶2,5"¶4,x            | n INT, s TEXT       | lines 2 to 3 could be one row
             n\ts¶1\tx¶2\t"a" b             |                     | --quotes literal
-            a,b¶x,1¶y,2¶Total,3¶z,4¶Total,4 |                    | line 6, column b: '4' ends 2 rows of subtotals
-            a,b¶x,1¶y,2¶East Total,3¶z,4¶West Total,4¶Grand Total,7 | | line 7, column b: '7' ends 3 rows of subtotals
+            a,b¶x,1¶y,2¶Total,3¶z,4¶Total,4 |                    | line 4, column b: '3' is a total
+            a,b¶x,1¶y,2¶East Total,3¶z,4¶West Total,4¶Grand Total,7 | | line 4, column b: '3' is a total
+            a,b¶Total,9¶x,2¶y,3¶z,4        |                     | line 2, column b: '9' is a total
+            a,b¶Total,9¶Mean,3¶x,2¶y,3¶z,4 |                     | line 2, column b: '9' is a total
+            a,b¶Grand total,14¶East total,5¶x,2¶y,3¶West total,9¶z,4¶w,5 | | line 3, column b: '5' is a total
+            a,b¶x,2¶y,3¶Total,5¶p,1¶q,7¶r,4 | a TEXT, b INT      | line 4, column b: '5' is a total
+            a,b¶x,2¶y,3¶Total,5¶Notes,¶By,Bo¶Unit,kWh¶Draft, |   | line 4, column b: '5' is a total
+            r;a;b¶E;x;0,5¶E;y;1,25¶E;Subtotal;1,75¶W;p;1¶W;q;7¶W;r;4 | | line 4, column b: '1,75' is a total
+            a,b¶x,2¶y,3¶,5¶p,1¶q,7¶,8¶r,4  |                     | line 4, column b: '5' is a total
+            a,b¶x,2¶Sum,2¶y,3¶Sum,3¶Total,5¶p,¶q,¶r, |           | line 6, column b: '5' is a total
             n,a,b¶1,x,2¶2,y,4¶7,Total,6¶8,Mean,3 |               | --footer-rows 2
             n,a,b¶1,x,2¶2,y,4¶,Total,99    |                     | --footer-rows 1
             v¶10¶20¶30¶60                  |                     | line 5, column v: '60' is the sum
@@ -153,6 +164,18 @@ class FaithfulLoadTest {
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
         assertThatThrownBy(() -> load(write("rows.csv", content), columns, null))
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void leavingOutTheGrandTotalDoesNotLetSubtotalsIn() {
+        assertThatThrownBy(() -> load(write("rows.csv", "a,b¶x,1¶y,2¶Sum,3¶z,4¶Sum,4¶Total,7"), null, "footer1"))
+                .hasMessageContaining("--keep-totals");
+    }
+
+    @Test
+    void aTotalIsFoundAcrossChunks() {
+        assertThatThrownBy(() -> load(write("rows.csv", "a,b¶Total,200000" + "¶x,2".repeat(100_000)), null, null))
+                .hasMessageContaining("line 2, column b: '200000' is a total");
     }
 
     @Test
@@ -368,7 +391,8 @@ class FaithfulLoadTest {
                 (option.equals("keep") || option.equals("skip")) ? Boolean.valueOf(option.equals("keep")) : null,
                 given,
                 List.of(),
-                option.equals("unnamed") ? List.of("") : List.of(option));
+                option.equals("unnamed") ? List.of("") : List.of(option),
+                "totals".equals(option));
     }
 
     private static Schema schemaOf(List<String> definitions) {

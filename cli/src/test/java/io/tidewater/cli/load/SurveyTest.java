@@ -30,7 +30,7 @@ class SurveyTest {
                     new Column(5, "kwh", ColumnType.decimal(9, 3), true)),
             5);
     private static final LoadOptions DEFAULTS = new LoadOptions(
-            false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of("remarks"));
+            false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of("remarks"), false);
 
     @TempDir
     Path directory;
@@ -91,7 +91,8 @@ class SurveyTest {
                 null,
                 Set.of(Convention.MONTH_FIRST),
                 List.of(),
-                List.of());
+                List.of(),
+                false);
 
         assertThat(read("rows.csv", "meter_id;read_at;kwh\n1.234;01/02/2007;0,5", monthFirst))
                 .containsExactly("1234 2007-01-02T00:00 0.500");

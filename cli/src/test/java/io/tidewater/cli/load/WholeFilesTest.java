@@ -235,7 +235,7 @@ class WholeFilesTest {
         cluster.sql("CREATE TABLE widened (id INTEGER)");
         Path file = Path.of(write("i.csv", "id\n" + "1\n".repeat(50_000)));
         LoadOptions options = new LoadOptions(
-                false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of());
+                false, Level.REPLICATED, null, null, 0, null, null, null, Set.of(), List.of(), List.of(), false);
         try (TidewaterClient client =
                         TidewaterClient.builder(cluster.nativeAddresses()).build();
                 Records records = Records.open(file, options, null)) {
@@ -335,7 +335,7 @@ class WholeFilesTest {
     private static void begin(String name, String path, long batches, boolean isOfAnEarlierRelease) throws IOException {
         Path file = Path.of(path);
         LoadOptions options = new LoadOptions(
-                false, Level.REPLICATED, null, null, 0, null, null, false, Set.of(), List.of(), List.of());
+                false, Level.REPLICATED, null, null, 0, null, null, false, Set.of(), List.of(), List.of(), false);
         try (TidewaterClient client =
                 TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             Table table = client.table(name);
