@@ -283,15 +283,11 @@ final class StartRecords {
     /** A partition without replicas is read at the catalog's boundary, which a restore of an older backup can lose too. */
     private void askCatalog(long tableId, List<Start> starts) {
         try {
-            Map<Token.Mark, Long> rows = catalog.isStoreDown()
-                    ? Map.of()
-                    : catalog.lastRowsBefore(
-                            tableId,
-                            starts.stream().map(start -> start.mark).toList(),
-                            Deadline.afterMillis(CATALOG_MILLIS));
+            Map<Token.Mark, Long> rows = catalog.lastRowsBefore(
+                    tableId, starts.stream().map(start -> start.mark).toList(), Deadline.afterMillis(CATALOG_MILLIS));
             starts.forEach(start -> start.learn(rows.getOrDefault(start.mark, Token.UNKNOWN)));
         } catch (TidewaterException _) {
-            // The store is out of reach as well, and the token leaves without these rows.
+            // The store is out of reach as well, and the token stays without these rows.
         } finally {
             starts.forEach(start -> start.asked.complete(null));
         }

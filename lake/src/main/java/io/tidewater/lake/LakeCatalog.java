@@ -14,6 +14,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -105,9 +106,29 @@ final class LakeCatalog implements Catalog {
 
     @Override
     public Map<Token.Mark, Long> lastRowsBefore(long tableId, List<Token.Mark> starts, Deadline deadline) {
+        Map<Token.Mark, Long> rows = lastRowsAtKnownBoundary(tableId, starts);
+        if (rows.keySet().containsAll(starts) || isStoreDown()) {
+            return rows;
+        }
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             return versions.store().lastRowsBefore(current.root(), starts, deadline);
         }
+    }
+
+    private Map<Token.Mark, Long> lastRowsAtKnownBoundary(long tableId, List<Token.Mark> starts) {
+        Map<Token.Mark, Long> rows = new HashMap<>();
+        PinnedVersion known = versions.pinKnown(tableId);
+        if (known != null) {
+            try (known) {
+                for (Token.Mark start : starts) {
+                    long row = known.root().lastRows()[start.partition()];
+                    if (known.root().boundary()[start.partition()] == start.position() && row != Token.UNKNOWN) {
+                        rows.put(start, row);
+                    }
+                }
+            }
+        }
+        return rows;
     }
 
     @Override

@@ -54,4 +54,23 @@ class DurablePositionsTest {
                     .isEqualTo(Map.of(start, end));
         }
     }
+
+    @Test
+    void theLastRowBeforeAStartRecordAtTheBoundaryIsKnownWithoutTheStore() {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(2))) {
+            Catalog catalog = cluster.node(0).lake().catalog();
+            cluster.writeDurably(1, 5, 6);
+            long lastRow = cluster.log.ends().get(1).position();
+            for (int epochs = 0; epochs < 2; epochs++) {
+                cluster.log.startEpoch(1);
+                cluster.writeDurably(0, 7);
+            }
+            Token.Mark start =
+                    new Token.Mark(Tables.ID, 1, cluster.log.ends().get(1).position());
+            cluster.store.setDown(true);
+
+            assertThat(catalog.lastRowsBefore(Tables.ID, List.of(start), deadline()))
+                    .isEqualTo(Map.of(start, lastRow));
+        }
+    }
 }

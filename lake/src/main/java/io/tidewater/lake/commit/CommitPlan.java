@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
@@ -13,11 +14,14 @@ import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.Snapshot;
+import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +50,7 @@ public final class CommitPlan {
     private final ManifestLayout layout;
     private final long[] boundary;
     private final long[] recordNumbers;
+    private final long[] lastRows;
     private final List<Root.StateFile> stateFiles;
     private final List<Root.Floor> floors;
     private final List<byte[]> deltas = new ArrayList<>();
@@ -66,6 +71,7 @@ public final class CommitPlan {
         this.layout = new ManifestLayout(base.manifests(), manifests, this::shelf);
         this.boundary = base.boundary().clone();
         this.recordNumbers = base.recordNumbers().clone();
+        this.lastRows = base.lastRows().clone();
         this.stateFiles = new ArrayList<>(base.stateFiles());
         this.table = base.table();
         this.floors = new ArrayList<>(base.floors());
@@ -120,12 +126,32 @@ public final class CommitPlan {
             recordNumbers[span.partition()] = span.to().recordNumber();
             boundary[span.partition()] = span.to().position();
         }
+        noteLastRows(append);
         deltas.add(append.state());
         if (file != null) {
             layout.add(new FileEntry(file, FileEntry.UNSPLIT, version, version));
             addsRows = true;
         }
         return true;
+    }
+
+    private void noteLastRows(Change.Append append) {
+        boolean endsAtStart = false;
+        for (Change.Span span : append.spans()) {
+            if (Position.isStart(span.to().position())) {
+                endsAtStart = true;
+            } else {
+                lastRows[span.partition()] = Position.NONE;
+            }
+        }
+        for (PartitionState delta : endsAtStart ? StateCodec.decode(append.state()) : List.<PartitionState>of()) {
+            if (Position.isStart(delta.to().position())) {
+                Arrays.stream(delta.epochEnds())
+                        .filter(end -> !Position.isStart(end))
+                        .max()
+                        .ifPresent(row -> lastRows[delta.partition()] = row);
+            }
+        }
     }
 
     private boolean replace(Change.Replace replace) {
@@ -242,6 +268,7 @@ public final class CommitPlan {
                 snapshot,
                 boundary,
                 recordNumbers,
+                lastRows,
                 manifests,
                 stateFiles,
                 floors,

@@ -3,9 +3,12 @@ package io.tidewater.lake.format;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
+import io.tidewater.core.Token;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param boundary by partition, the position of its durable end
  * @param recordNumbers by partition, the record number of its durable end
+ * @param lastRows by partition whose durable end is a start record, the last row before that. So a read at the boundary can name
+ *     it while neither replicas nor store answer. It is {@link Token#UNKNOWN} if a release up to 0.4.0 stored the start record
  * @param stateFiles folded in order, they give every partition's state
  * @param floors oldest first
  * @param proposal the next floor. Nothing is removed under it yet, though reads apply it once the definition counts it
@@ -29,6 +34,7 @@ public record Root(
         Snapshot snapshot,
         long[] boundary,
         long[] recordNumbers,
+        long[] lastRows,
         List<ManifestRef> manifests,
         List<StateFile> stateFiles,
 
@@ -62,6 +68,11 @@ public record Root(
 
     /** Releases before 0.3.0 stored one floor without positions, and applied it to every row. */
     public Root {
+        if (lastRows == null) {
+            lastRows = Arrays.stream(boundary)
+                    .map(end -> Position.isStart(end) ? Token.UNKNOWN : Position.NONE)
+                    .toArray();
+        }
         floors = floors.stream()
                 .filter(floor -> floor.micros() != Floors.NO_TIME)
                 .map(floor -> floor.basis() > 0
@@ -75,6 +86,7 @@ public record Root(
         return new Root(
                 table,
                 new Snapshot(new CommitId(0, 0), 0, table.schema().version(), "append", 0, 0, 0, 0),
+                new long[table.partitionCount()],
                 new long[table.partitionCount()],
                 new long[table.partitionCount()],
                 List.of(),
@@ -129,6 +141,7 @@ public record Root(
                 snapshot,
                 boundary,
                 recordNumbers,
+                lastRows,
                 others,
                 stateFiles,
                 floors,
@@ -145,6 +158,7 @@ public record Root(
                 snapshot,
                 boundary,
                 recordNumbers,
+                lastRows,
                 copies,
                 stateFiles,
                 floors,
@@ -162,6 +176,7 @@ public record Root(
                 renamed,
                 boundary,
                 recordNumbers,
+                lastRows,
                 copies,
                 stateFiles,
                 floors,
