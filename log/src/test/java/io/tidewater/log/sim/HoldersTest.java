@@ -10,8 +10,14 @@ import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.ProducerBudget;
+import io.tidewater.log.replica.Replay;
+import io.tidewater.log.replica.Replica;
 import io.tidewater.log.sim.Requests.Listener;
 import io.tidewater.log.sim.Requests.Reply;
+import io.tidewater.log.wal.Wal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -166,6 +172,34 @@ class HoldersTest {
         assertThat(status(scene, 3, 8).value().written()).isTrue();
         assertThat(status(scene, 8, 8).value().written()).isFalse();
         assertThat(status(scene, 8, 9).value().written()).isTrue();
+    }
+
+    @Test
+    void aMergedTenureIsSettledByTheRecordWhileTheLogHoldsIt() {
+        Scene scene = new Scene(1);
+        scene.lake.seals = _ -> false;
+        List<Write> writes = IntStream.range(0, 50)
+                .mapToObj(batch -> scene.world.promises.newWrite(0, ID, batch, 1))
+                .toList();
+        restart(scene, () -> scene.world.nodes.forEach(node -> takeOverWithoutArchiving(scene, node, writes)));
+
+        for (int batch = 0; batch < writes.size(); batch++) {
+            assertThat(status(scene, batch, batch).value().written()).isFalse();
+            assertThat(status(scene, batch, batch + 1).value().written()).isTrue();
+        }
+    }
+
+    /** Adds each write to a stopped node's log under a generation of its own, as release 0.4.0 did. */
+    private static void takeOverWithoutArchiving(Scene scene, SimNode node, List<Write> writes) {
+        Wal wal = new Wal(node.disk, scene.world.limits.segmentBytes(), new SplittableRandom(1));
+        Replica replica = Replay.run(wal, new Backlog(1_000, new ProducerBudget(1_000, 4_096)), (_, _) -> {})
+                .getFirst();
+        for (Write write : writes) {
+            var origin = new LogRecord.Origin(ID, write.sequence, (int) write.sequence + 1, write.batch.checksum());
+            assertThat(replica.append(LogRecord.Kind.ROWS, replica.last().position() + 1, origin, write.batch.bytes()))
+                    .isTrue();
+        }
+        wal.flush();
     }
 
     @Test
