@@ -68,6 +68,21 @@ The rows before a bad record would now have been dropped with the failing task, 
 
 **A wrong guess:** that 300 partitions stall the sink. The test's producer was waiting: it wrote to partitions that were still being made, got `OutOfOrderSequenceException` until its delivery timeout, and dropped 9 records.
 
+## A token for the wrong topic
+
+A token's request had only the topic's name, and a topic that is made again reuses its offsets. So offset 0 of the new topic got the old topic's token at once, for a row that no table had.
+The bookmark already held the topic's ID. A request can now give it, and every answer names it. For a bare name, only the sink can know:
+
+| How the sink could say that a name has moved on | |
+|---|---|
+| A last bookmark | Needs a batch without rows, which the log and every reader of positions would have to learn |
+| A fence of its own producer | Looks like any rebalance |
+| Nodes ask the brokers | They would need Kafka's client and credentials |
+| **It takes the producer ID `kafka-replaced:TOPIC_ID`**, and only then fails | Chosen. That is replicated and sealed like any fence, and one serves all partitions, also those that the new topic lacks |
+
+A second connector that reads another Kafka cluster under the same prefix sets the mark too. The name is then really ambiguous, and callers of the first must give the ID.
+While no sink has seen the new topic, a bare name still means the old one.
+
 ## Speed
 
 `SinkBenchmark`: one task, 6 million JSON records of six fields without schemas, 3 nodes with TLS, all on one machine whose 32 cores had a load of 30 to 47 from other work. Rounds alternate, and differ by more than the change does.

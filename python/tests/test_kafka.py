@@ -27,8 +27,11 @@ def test_a_kafka_token_comes_once_the_bookmark_has_passed_the_offset(cluster, cl
 
     later = threading.Timer(0.3, write_as_the_sink, (1, 8))
     later.start()
-    token = client.kafka_token(table, "meters", 3, 7)
+    token = client.kafka_token(table, "meters", 3, 7, topic_id="topic").token
     later.join()
+    assert client.kafka_token(table, "meters", 3, 7).topic_id == "topic"
+    with pytest.raises(TidewaterError, match="wrote the topic with the ID topic, not other"):
+        client.kafka_token(table, "meters", 3, 7, topic_id="other")
 
     client.wait(token, "durable")
     assert client.query(f"SELECT max(n) AS n FROM {table}", after=token).to_dicts() == [{"n": 7}]

@@ -1,7 +1,7 @@
 """The Python client for Tidewater."""
 
-from tidewater.client import Client, Result
+from tidewater.client import Client, KafkaToken, Result
 from tidewater.errors import TidewaterError
 from tidewater.producer import Ack, Producer
 
-__all__ = ["Ack", "Client", "Producer", "Result", "TidewaterError"]
+__all__ = ["Ack", "Client", "KafkaToken", "Producer", "Result", "TidewaterError"]

@@ -31,6 +31,16 @@ _READ = re.compile(
 
 
 @dataclass(frozen=True)
+class KafkaToken:
+    """Where a Kafka record went."""
+
+    #: Covers the record's row, and may cover later ones.
+    token: str
+    #: Kafka's ID of the topic that the record came from.
+    topic_id: str
+
+
+@dataclass(frozen=True)
 class Result:
     """A whole result."""
 
@@ -147,13 +157,16 @@ class Client:
         partition: int,
         offset: int,
         *,
+        topic_id: str | None = None,
         prefix: str | None = None,
         principal: str | None = None,
         timeout: float | None = None,
-    ) -> str:
+    ) -> KafkaToken:
         """Waits until the Kafka sink has written a record. `prefix` and `principal` are the sink's."""
-        record = {"topic": topic, "partition": partition, "offset": offset, "prefix": prefix, "principal": principal}
-        return str(self._transport.call(f"{_path(table)}/kafka-token", timeout or self._timeout, record)["token"])
+        record = {"topic": topic, "topic_id": topic_id, "partition": partition, "offset": offset}
+        sink = {"prefix": prefix, "principal": principal}
+        found = self._transport.call(f"{_path(table)}/kafka-token", timeout or self._timeout, {**record, **sink})
+        return KafkaToken(found["token"], found["topic_id"])
 
     def watermarks(self, table: str) -> dict[str, dict[str, Any]]:
         """By stage: its `token`, its `positions`, and the partitions that are `behind`."""

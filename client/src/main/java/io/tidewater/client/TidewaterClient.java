@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.KafkaOffset;
+import io.tidewater.core.protocol.KafkaToken;
 import io.tidewater.core.protocol.NodeUsage;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.wire.Empty;
@@ -92,12 +93,12 @@ public final class TidewaterClient implements AutoCloseable {
      * Completes, within the client's timeout, when the Kafka sink has written a record to the table. The token covers its row,
      * and may cover later ones.
      */
-    public CompletableFuture<Token> kafkaToken(String table, KafkaOffset record) {
+    public CompletableFuture<KafkaToken> kafkaToken(String table, KafkaOffset record) {
         return nodes.call(
                         ClientProtocol.KAFKA_TOKEN,
                         millis -> new KafkaOffset.Request(table, record, millis),
                         Nodes.Retry.ALWAYS)
-                .thenApply(Token::parse);
+                .thenApply(KafkaToken::parse);
     }
 
     /** The CPU time and memory of each node that answers. */

@@ -22,6 +22,14 @@ public record KafkaBookmark(long nextOffset, String topicId, String connector) {
         return prefix + ":" + topic + ":" + partition;
     }
 
+    /**
+     * The producer ID that a sink takes, and never writes under, to record that this topic's name has gone to another. A bookmark
+     * cannot say so, since it needs a row.
+     */
+    public static String replacedMarkerId(String topicId) {
+        return "kafka-replaced:" + topicId;
+    }
+
     /** Empty if there is no bookmark, or the sink did not write it. */
     public static Optional<KafkaBookmark> parse(@Nullable String text) {
         return Optional.ofNullable(text)

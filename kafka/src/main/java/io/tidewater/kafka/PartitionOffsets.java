@@ -170,7 +170,8 @@ final class PartitionOffsets {
     }
 
     private static ConnectException madeAgain(TopicPartition partition, String earlierId, Log log) {
-        return new ConnectException(
+        return new TopicReplacedException(
+                earlierId,
                 "Topic %s was deleted and made again, or is another cluster's: its ID is %s, and the table's rows are from %s. %s"
                         .formatted(partition.topic(), log.topicId(), earlierId, START_OVER));
     }

@@ -79,6 +79,9 @@ final class PartitionSink {
     private CompletableFuture<Optional<Writer>> taking = completedFuture(Optional.empty());
     private @Nullable CompletableFuture<Opened> opening;
 
+    /** Stops the task once the cluster has been told. */
+    private @Nullable TopicReplacedException replaced;
+
     private @Nullable Checkpoint ofLastRun;
     private Optional<Checkpoint> committable = Optional.empty();
 
@@ -154,6 +157,10 @@ final class PartitionSink {
             if (run == null && nowMillis >= openMillis) {
                 open(nowMillis);
             }
+        } catch (TopicReplacedException e) {
+            endRun();
+            replaced = e;
+            taking = destination.open(table, KafkaBookmark.replacedMarkerId(e.earlierId()));
         } catch (CompletionException e) {
             requireCurable(Objects.requireNonNullElse(e.getCause(), e));
             LOG.warn(
@@ -285,6 +292,13 @@ final class PartitionSink {
     }
 
     private void open(long nowMillis) {
+        if (replaced != null) {
+            if (taking.isDone()) {
+                taking.join();
+                throw new ConnectException(replaced.getMessage());
+            }
+            return;
+        }
         if (change != null && !applyChange(change)) {
             return;
         }
@@ -395,6 +409,7 @@ final class PartitionSink {
         run = null;
         draining = false;
         unreported = null;
+        replaced = null;
     }
 
     private void setPaused(boolean wanted) {

@@ -205,6 +205,9 @@ class KafkaConnectTest {
                                 Map.of("kafka_offset", 2)))));
         stack.connect("PUT", "events/resume", null);
         assertThat(ids("events", 2)).containsExactly(0L, 2L);
+        KafkaOffset first = KafkaOffset.of("events", 0, 0).withPrincipal("sink");
+        String earlierId = topicId("events");
+        assertThat(client.kafkaToken("events", first).join().topicId()).isEqualTo(earlierId);
 
         try (Admin admin = stack.admin()) {
             admin.deleteTopics(Set.of("events")).all().get();
@@ -212,6 +215,14 @@ class KafkaConnectTest {
         stack.createTopic("events", 1);
         awaitFailure("events", "Topic events was deleted and made again");
         stack.connect("DELETE", "events", null);
+
+        assertThatThrownBy(() -> token("events", 0, 0)).hasMessageContaining("Topic events was made again");
+        assertThatThrownBy(client.kafkaToken("events", first.withTopicId(topicId("events")))::join)
+                .hasMessageContaining("wrote the topic with the ID " + earlierId);
+        assertThat(client.kafkaToken("events", first.withTopicId(earlierId))
+                        .join()
+                        .topicId())
+                .isEqualTo(earlierId);
     }
 
     @Test
@@ -297,7 +308,8 @@ class KafkaConnectTest {
 
     private static List<Long> ids(String topic, long offset) {
         Token token = client.kafkaToken(topic, KafkaOffset.of(topic, 0, offset).withPrincipal("sink"))
-                .join();
+                .join()
+                .token();
         return client.query(Query.of("SELECT id FROM " + topic + " ORDER BY id").after(token)).toList().stream()
                 .map(row -> row.getLong("id"))
                 .toList();
@@ -322,6 +334,17 @@ class KafkaConnectTest {
     private static long send(String topic, String value) throws Exception {
         try (var producer = stack.producer(Map.of())) {
             return producer.send(new ProducerRecord<>(topic, value)).get().offset();
+        }
+    }
+
+    private static String topicId(String topic) throws Exception {
+        try (Admin admin = stack.admin()) {
+            return admin.describeTopics(Set.of(topic))
+                    .allTopicNames()
+                    .get()
+                    .get(topic)
+                    .topicId()
+                    .toString();
         }
     }
 

@@ -39,7 +39,7 @@ public final class ClientProtocol {
     public static final Method<StatusRequest, WrittenBatch> RECALL =
             Method.of(22, "recall", Method.Lane.CONTROL, StatusRequest.class, WrittenBatch.class);
 
-    /** Waits until the Kafka sink has written a record, and gives its token as text. */
+    /** Waits until the Kafka sink has written a record, and gives its {@link KafkaToken} as text. */
     public static final Method<KafkaOffset.Request, String> KAFKA_TOKEN =
             Method.of(30, "kafka token", Method.Lane.CONTROL, KafkaOffset.Request.class, String.class);
 

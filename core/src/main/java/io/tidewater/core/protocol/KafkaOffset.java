@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix the sink's {@code tidewater.producer.prefix}
  * @param principal that of the sink's key, or null if it is the caller's
+ * @param topicId Kafka's ID of the topic, which tells it from others that have had its name, or null
  */
 public record KafkaOffset(
         String topic,
         int partition,
         long offset,
         String prefix,
-        @Nullable String principal) {
+        @Nullable String principal,
+        @Nullable String topicId) {
     /** Asks for the record's token. */
     public record Request(String table, KafkaOffset record, int timeoutMillis) {}
 
@@ -29,14 +31,18 @@ public record KafkaOffset(
     }
 
     public static KafkaOffset of(String topic, int partition, long offset) {
-        return new KafkaOffset(topic, partition, offset, KafkaBookmark.DEFAULT_PREFIX, null);
+        return new KafkaOffset(topic, partition, offset, KafkaBookmark.DEFAULT_PREFIX, null, null);
     }
 
     public KafkaOffset withPrefix(String value) {
-        return new KafkaOffset(topic, partition, offset, value, principal);
+        return new KafkaOffset(topic, partition, offset, value, principal, topicId);
     }
 
     public KafkaOffset withPrincipal(String value) {
-        return new KafkaOffset(topic, partition, offset, prefix, value);
+        return new KafkaOffset(topic, partition, offset, prefix, value, topicId);
+    }
+
+    public KafkaOffset withTopicId(String value) {
+        return new KafkaOffset(topic, partition, offset, prefix, principal, value);
     }
 }

@@ -5,8 +5,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
 import io.tidewater.core.protocol.KafkaOffset;
+import io.tidewater.core.protocol.KafkaToken;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.TableProgress;
@@ -47,18 +47,23 @@ public final class StageEndpoints {
     }
 
     private void kafkaToken(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "topic", "partition", "offset", "prefix", "principal");
+        Arguments arguments =
+                Arguments.ofBody(exchange, "topic", "topic_id", "partition", "offset", "prefix", "principal");
         KafkaOffset record = new KafkaOffset(
                 arguments.text("topic"),
                 (int) arguments.number("partition", Integer.MAX_VALUE),
                 arguments.number("offset", Long.MAX_VALUE),
                 arguments.has("prefix") ? arguments.text("prefix") : KafkaBookmark.DEFAULT_PREFIX,
-                arguments.has("principal") ? arguments.text("principal") : null);
+                arguments.has("principal") ? arguments.text("principal") : null,
+                arguments.has("topic_id") ? arguments.text("topic_id") : null);
         var request = new KafkaOffset.Request(
                 names.getFirst(), record, arguments.deadline().remainingMillis());
-        Token token = KafkaTokens.await(services, request, exchange.access(), exchange.whenAbandoned())
+        KafkaToken found = KafkaTokens.await(services, request, exchange.access(), exchange.whenAbandoned())
                 .join();
-        Json.send(exchange, 200, Json.object().put("token", token.toString()));
+        Json.send(
+                exchange,
+                200,
+                Json.object().put("token", found.token().toString()).put("topic_id", found.topicId()));
     }
 
     private void progress(Exchange exchange) throws IOException {

@@ -8,12 +8,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
 import io.tidewater.core.protocol.KafkaOffset;
+import io.tidewater.core.protocol.KafkaToken;
+import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.cuts.Stages;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +24,11 @@ public final class KafkaTokens {
     private final Services services;
     private final KafkaOffset record;
     private final Access access;
+    private final String who;
+    private final String producer;
     private final Deadline deadline;
     private final CompletableFuture<?> abandoned;
-    private final CompletableFuture<Token> token = new CompletableFuture<>();
+    private final CompletableFuture<KafkaToken> token = new CompletableFuture<>();
     /** How far the sink was at the last look. */
     private volatile @Nullable TidewaterException behind;
 
@@ -36,10 +38,12 @@ public final class KafkaTokens {
         this.access = access;
         this.deadline = Deadline.afterMillis(request.timeoutMillis());
         this.abandoned = abandoned;
+        this.who = requireNonNullElse(record.principal(), access.who());
+        this.producer = KafkaBookmark.producerId(record.prefix(), record.topic(), record.partition());
     }
 
     /** The token covers the record's row, and may cover later ones. Any right on the table is enough. */
-    public static CompletableFuture<Token> await(
+    public static CompletableFuture<KafkaToken> await(
             Services services, KafkaOffset.Request request, Access access, CompletableFuture<?> abandoned) {
         KafkaTokens wait = new KafkaTokens(services, request, access, abandoned);
         return services.tables().byName(request.table(), wait.deadline).thenCompose(table -> {
@@ -49,24 +53,25 @@ public final class KafkaTokens {
     }
 
     private void look(TableDefinition table, long pauseMillis) {
-        String who = requireNonNullElse(record.principal(), access.who());
-        String producer = KafkaBookmark.producerId(record.prefix(), record.topic(), record.partition());
         int leftMillis = deadline.remainingMillis();
         CompletableFuture.completedFuture(table)
                 .thenComposeAsync(
                         _ -> {
                             access.requireValid();
                             Stages.requireAnyRight(access, table);
-                            return services.writes().latest(table, who.equals("admin") ? "" : who, producer, deadline);
+                            return latest(table, producer);
                         },
                         CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS))
+                .thenCompose(latest -> requireSameTopic(table, latest))
                 .thenAccept(latest -> {
-                    Optional<Long> next = KafkaBookmark.parse(latest.bookmark()).map(KafkaBookmark::nextOffset);
-                    if (next.orElse(0L) > record.offset()) {
-                        token.complete(requireNonNull(latest.token()).asCovering());
+                    KafkaBookmark bookmark =
+                            KafkaBookmark.parse(latest.bookmark()).orElse(null);
+                    if (bookmark != null && bookmark.nextOffset() > record.offset()) {
+                        token.complete(
+                                new KafkaToken(requireNonNull(latest.token()).asCovering(), bookmark.topicId()));
                         return;
                     }
-                    String written = next.map(offset -> "those below " + offset).orElse("nothing");
+                    String written = bookmark == null ? "nothing" : "those below " + bookmark.nextOffset();
                     behind = new TidewaterException(
                             ErrorCode.TIMEOUT,
                             "Offset %d has not reached %s: the producer %s of the principal %s has written %s"
@@ -83,5 +88,34 @@ public final class KafkaTokens {
                     token.completeExceptionally(ranOut ? requireNonNullElse(behind, failure) : failure);
                     return null;
                 });
+    }
+
+    /** Offsets begin anew in a topic that is made again, so the bookmark of another topic says nothing about the record. */
+    private CompletableFuture<WriteStatus> requireSameTopic(TableDefinition table, WriteStatus latest) {
+        String written = KafkaBookmark.parse(latest.bookmark())
+                .map(KafkaBookmark::topicId)
+                .orElse(null);
+        if (written == null || written.equals(record.topicId())) {
+            return CompletableFuture.completedFuture(latest);
+        }
+        if (record.topicId() != null) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The producer %s wrote the topic with the ID %s, not %s. Give the prefix of the sink that writes yours"
+                            .formatted(producer, written, record.topicId()));
+        }
+        return latest(table, KafkaBookmark.replacedMarkerId(written)).thenApply(marker -> {
+            if (marker.generation() > 0) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Topic %s was made again after the producer %s wrote it. Give the prefix of the sink that writes the new topic, or the topic ID %s for the earlier one"
+                                .formatted(record.topic(), producer, written));
+            }
+            return latest;
+        });
+    }
+
+    private CompletableFuture<WriteStatus> latest(TableDefinition table, String producerId) {
+        return services.writes().latest(table, who.equals("admin") ? "" : who, producerId, deadline);
     }
 }
