@@ -46,8 +46,7 @@ A `stale_ok` read stands at the catalog's boundary, which a node has in memory, 
 durable end is a start record. The committer takes it from the delta that it commits, at a byte for each other partition. Reading the state files ahead of an outage was the other way, and costs
 each node all of a table's producers after every failover.
 
-A root that 0.4.0 stored lacks the row until the partition gets another. If its replicas and the store are then both out of reach, the read gets `UNAVAILABLE`. So no result has a cut without its
-last rows, unless the caller gave those positions.
+A root that 0.4.0 stored lacks the row until the partition gets another. If its replicas and the store are then both out of reach, the read gets `UNAVAILABLE`.
 
 **Why a token from before 0.4.0 cannot be judged.** Take two runs. In both, rows 1 to 5 of epoch 1 are durable, and the store goes down. In the second alone, row 6 is then replicated. In both, epoch 2
 starts, a read returns the cut `2:0`, and all disks are lost. The tokens have the same bytes, and so have the stores, since nothing reached them after row 5. The first cut has all its rows, and the second

@@ -133,19 +133,14 @@ final class Snapshot {
         Stream.of(query.request().since(), query.request().at(), List.of(token))
                 .flatMap(List::stream)
                 .forEach(given -> lastRows.putAll(given.lastRows()));
-        Set<Token.Mark> ofCaller = Stream.concat(query.request().since().stream(), query.request().at().stream())
-                .flatMap(Token::allMarks)
-                .collect(Collectors.toSet());
-        for (Token.Mark start : token.starts()) {
+        Token completed = token.withLastRows(lastRows);
+        if (!completed.hasAllLastRows() && !behind().isEmpty()) {
             // After a restore nobody could tell whether the rows of such a cut had survived.
-            if (!lastRows.containsKey(start) && !ofCaller.contains(start)) {
-                throw new TidewaterException(
-                        ErrorCode.UNAVAILABLE,
-                        "Neither the replicas of partition %d nor the store can name its last row now"
-                                .formatted(start.partition()));
-            }
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "A partition is behind, and neither its replicas nor the store can name its last row now");
         }
-        return token.withLastRows(lastRows);
+        return completed;
     }
 
     List<Laggard> behind() {
