@@ -121,3 +121,41 @@ CREATE VIEW halves AS SELECT id, n / 2 AS half, s LIKE 'tx\_%' AS is_tx, f::nume
 CREATE MATERIALIZED VIEW totals AS SELECT id / 2 AS pair, sum(n) AS total, sum(n) / 2 AS half, avg(big), count(*) FROM compared GROUP BY id / 2
 SELECT *, half / 2 FROM halves ORDER BY id
 SELECT *, total / 4, round(avg) FROM totals ORDER BY pair
+
+-- Over six places
+SELECT {{timestamp|timestamptz|date}} '{{2027-01-05 10:00:45.1234567|2027-12-31T23:59:59.9999999|2027-01-05 10:59:59.9999995+02|2027-01-05 10:00:00.0000005Z|2027-01-05 10:00:00.0000015|2027-01-05 11:59:59.9999999 PM|2027-01-05 11:59:59.9999999 AM|2027-01-05 10:00:00.1234567 Europe/Paris}}'
+SELECT {{'2027-12-31 23:59:59.9999999'|'2027-01-05 10:00:45.1234567+02'|x}}::{{timestamp|timestamptz|date|time|text}} FROM (VALUES ('2027-12-31 23:59:59.9999999'), ('2027-01-05 10:00:45.1234567')) q(x)
+SELECT {{time|interval}} '{{10:00:45.1234567|23:59:59.9999999}}'
+SELECT interval {{'1.0000006 seconds'|'1 day 0.9999999 sec'|'-00:00:01.0000006'}}, '1.0000006 seconds'::interval, x::interval FROM (VALUES ('1.0000006 seconds')) q(x)
+SELECT id FROM compared WHERE {{ts = '2027-01-05 10:00:45.4999999'|tz < '1999-12-31 23:59:59.9999999+00'|ts IN ('2027-01-05 10:00:45.4999999')|s < '2027-01-05 10:00:45.4999999'}} ORDER BY id
+SELECT '2027-01-05 10:00:45.4999999', length('took 1.0000006 seconds'), coalesce(ts, '2027-01-05 10:00:45.4999999') FROM compared ORDER BY id
+SELECT {{make_timestamp(2027, 1, 5, 10, 0, 1.0000006)|make_timestamptz(2027, 1, 5, 10, 0, 1.0000006)|make_time(10, 0, 1.0000006)|to_timestamp(1.0000006)}}
+INSERT INTO compared (id, ts, tz) VALUES (90, '2027-01-05 10:00:45.1234567', '2027-01-05 23:59:59.9999999+02')
+SELECT ts, tz FROM compared WHERE id = 90
+
+-- Words after a time
+FAILS SELECT {{timestamp|timestamptz|date|time}} '{{2027-01-05 10:00:00 soon|2027-01-05 10:00:00 zoo|2027-01-05 soon|10:00:00 soon}}'
+FAILS SELECT {{'2027-01-05 10:00:00 soon'|'2027-01-05 soon'|'10:00:00 soon'|'2027-01-05 10:00:00 Europe/Nowhere'|x}}::{{timestamp|date|time}} FROM (VALUES ('2027-01-05 10:00:00 soon')) q(x)
+FAILS SELECT id FROM compared WHERE {{ts|day}} < '2027-01-05 10:00:00 soon'
+FAILS INSERT INTO compared (id, ts) VALUES (91, '2027-01-05 10:00:00 soon')
+SELECT timestamp '2027-01-05 10:00:00 {{UTC|CEST|Europe/Paris|pm}}', '2027-01-05 10:00:00 soon'
+
+-- Names that differ only in case
+REFUSED SELECT (SELECT "N" + id FROM compared WHERE id = 1) FROM (SELECT 100) q("N")
+REFUSED SELECT (SELECT "T".id FROM compared t WHERE t.id = 1) FROM compared "T" ORDER BY 1
+REFUSED WITH "Compared" AS (SELECT 1 AS id) SELECT count(*) FROM {{compared|Compared}}
+REFUSED SELECT count(*) FROM compared NATURAL JOIN (SELECT 1 AS "ID") q
+REFUSED SELECT -id AS "ID" FROM compared ORDER BY ID
+REFUSED SELECT -"K" AS k FROM (VALUES (1), (2)) q("K") ORDER BY "K"
+REFUSED SELECT count(*) FROM (SELECT DISTINCT ON (id) id / 100 AS "ID" FROM compared) q
+REFUSED SELECT k FROM {{(VALUES (1, 2)) q("K", k)|(SELECT 1 AS "K", 2 AS K) q|(SELECT 1 AS "K", 2 AS k UNION SELECT 1, 2) q}}
+SELECT id / 100 AS "ID", count(*) FROM compared GROUP BY "ID" ORDER BY "ID"
+SELECT c.id AS "ID", S AS "S" FROM compared c ORDER BY id
+
+-- Repeated labels
+SELECT {{*|q.*|count(*)}} FROM (SELECT {{count(*), count(n)|1, 2|1 AS a, 2 AS a, 3 AS a_1|1 AS "K", 2 AS k}} FROM compared) q
+SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) q
+WITH q AS (SELECT min(n), min(big) FROM compared) SELECT * FROM (SELECT * FROM q) r
+SELECT * FROM (SELECT * FROM compared a JOIN compared b ON a.id = b.id + 1) q ORDER BY 1
+SELECT * FROM (SELECT 1 AS a, 2 AS a UNION ALL SELECT 3, 4) q ORDER BY 1
+REFUSED SELECT to_json(q)::text FROM (SELECT 1 AS a, 2 AS a) q

@@ -1,8 +1,12 @@
 package io.tidewater.server.format;
 
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,6 +25,12 @@ public final class TimeWords {
 
     private static final int MAX_CHARS = 100;
 
+    private static final Pattern WORD = Pattern.compile("(?i)T(?=\\d)|[AP]\\.?M\\b|[A-Z][\\w/+:-]*+");
+    private static final Pattern PLAIN_WORD = Pattern.compile("T|Z|[AP]\\.?M|AD|BC|INFINITY|INF|EPOCH");
+    private static final Set<String> PLACES = ZoneId.getAvailableZoneIds().stream()
+            .map(zone -> zone.toUpperCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+
     /** Those that DuckDB lacks, or takes for other places, as it does BST for Bangladesh. */
     private static final Map<String, String> ABBREVIATIONS = offsets(
             "BST+01 WEST+01 CEST+02 MEST+02 MESZ+02 MEZ+01 EEST+03 MSK+03 SAST+02 HKT+08 SGT+08 KST+09 AWST+08",
@@ -33,8 +43,32 @@ public final class TimeWords {
 
     private TimeWords() {}
 
-    /** The time as DuckDB reads it the way that PostgreSQL reads this text. Null if it has no such word. */
+    /** The time as DuckDB reads it the way that PostgreSQL reads this text. Null if it has no such word, and at most six places. */
     public static @Nullable String asInPostgres(String text) {
+        String unworded = withoutWords(text);
+        String rounded = Microseconds.round(unworded == null ? text : unworded);
+        return unworded == null && rounded.equals(text) ? null : rounded;
+    }
+
+    /** A word after a date or a time that is not known to be a zone. DuckDB would ignore it, unless the type has a zone. */
+    public static Optional<String> findUnknown(String time) {
+        return WORD.matcher(time)
+                .results()
+                .filter(word -> word.start() > 0)
+                .map(MatchResult::group)
+                .filter(word -> {
+                    String name = word.toUpperCase(Locale.ROOT);
+                    return !PLAIN_WORD.matcher(name).matches() && offsetInPostgres(name) == null && !isPlace(name);
+                })
+                .findFirst();
+    }
+
+    /** Whether a name in capitals is in the database of zones. */
+    public static boolean isPlace(String name) {
+        return PLACES.contains(name);
+    }
+
+    private static @Nullable String withoutWords(String text) {
         Matcher parts = partsOf(text);
         if (parts == null) {
             return null;
@@ -49,7 +83,7 @@ public final class TimeWords {
     /** The time without its AM, PM or BC. Null unless it has such a word, and for an instant, which has a day and a zone. */
     static @Nullable String ofLocalTime(String text) {
         Matcher parts = partsOf(text);
-        return parts == null || (parts.group("zone") != null && parts.group("day") != null) ? null : asInPostgres(text);
+        return parts == null || (parts.group("zone") != null && parts.group("day") != null) ? null : withoutWords(text);
     }
 
     /** Null for a word that is left to DuckDB. */

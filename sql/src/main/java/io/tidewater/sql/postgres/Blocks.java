@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +97,6 @@ final class Blocks {
 
     private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
         Relation.Alias alias = new Relation.Alias("", cte.columns(), "");
-        requireNamesApart(cte.query(), _ -> cte.columns().isEmpty());
         Block block;
         if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
             List<Query.Cte> inner =
@@ -115,8 +113,18 @@ final class Blocks {
         } else {
             block = translate(cte.query(), outer);
         }
-        ctes.put(cte.name(), named(block.columns(), alias));
-        return cte.with(cte.name(), block.query());
+        Columns columns = ofSubquery(block, alias);
+        ctes.put(cte.name(), columns);
+        return new Query.Cte(cte.name(), listed(columns, alias), block.query(), cte.recursive(), cte.materialization());
+    }
+
+    private Columns ofSubquery(Block block, Relation.Alias alias) {
+        Columns columns = named(block.columns(), alias);
+        return dialect == SqlDialect.POSTGRES ? Columns.of(Labels.apart(columns.list())) : columns;
+    }
+
+    private List<String> listed(Columns columns, Relation.Alias alias) {
+        return dialect == SqlDialect.POSTGRES ? Labels.listed(columns.list(), alias.columns()) : alias.columns();
     }
 
     private Block united(Query query, Query.SetOperation operation, List<Block> given, @Nullable Namespace outer) {
@@ -124,6 +132,7 @@ final class Blocks {
         List<Block> parts = dialect == SqlDialect.POSTGRES && !isByName ? withCommonScales(given) : given;
         Columns columns = new Columns(() -> {
             List<String> names = new ArrayList<>();
+            List<String> labels = new ArrayList<>();
             List<List<Term>> values = new ArrayList<>();
             for (Block part : parts) {
                 List<Column> own = part.columns().list();
@@ -134,13 +143,14 @@ final class Blocks {
                     if (place < 0 || place == names.size()) {
                         place = names.size();
                         names.add(Identifiers.fold(own.get(index).name()));
+                        labels.add(own.get(index).name());
                         values.add(new ArrayList<>());
                     }
                     values.get(place).add(own.get(index).value());
                 }
             }
             return IntStream.range(0, names.size())
-                    .mapToObj(index -> new Column(names.get(index), terms.anyOf(values.get(index))))
+                    .mapToObj(index -> new Column(labels.get(index), terms.anyOf(values.get(index))))
                     .toList();
         });
         List<Query> sides = parts.stream().map(Block::query).toList();
@@ -188,7 +198,7 @@ final class Blocks {
     private Block select(Query query, Select written, @Nullable Namespace outer) {
         From from = relation(written.from(), outer);
         Namespace names = new Namespace(from.columns(), outer);
-        Select select = dialect == SqlDialect.POSTGRES ? withMergedColumnsFirst(written, names) : written;
+        Select select = dialect == SqlDialect.POSTGRES ? withNamesAsMeant(query, written, names) : written;
         List<Item> items = new ArrayList<>();
         List<Term> values = new ArrayList<>();
         for (Item item : select.items()) {
@@ -206,12 +216,6 @@ final class Blocks {
                 .mapExpressions(translate)
                 .withItems(items)
                 .withFrom(from.relation());
-        requireNamesApart(
-                query,
-                name -> query.orderBy().stream()
-                        .anyMatch(key -> key.value() instanceof Expr.Name(List<String> path)
-                                && path.size() == 1
-                                && Identifiers.same(name, path.getFirst())));
         List<Order> keys = query.orderBy().stream()
                 .map(key -> sortKey(key, select, values, names))
                 .toList();
@@ -220,21 +224,25 @@ final class Blocks {
                 new Columns(() -> outputs(translated, values, names)));
     }
 
-    /** PostgreSQL tells {@code "N"} from {@code n}, and DuckDB would take one for the other. */
-    private void requireNamesApart(Query query, Predicate<String> mayBeUsed) {
-        if (dialect == SqlDialect.POSTGRES && query.body() instanceof Select select) {
-            Map<String, String> spellings = new HashMap<>();
-            for (Item item : select.items()) {
-                String name = item.name().isEmpty() && item.value() instanceof Expr.Name(List<String> path)
-                        ? path.getLast()
-                        : item.name();
-                String other = spellings.put(Identifiers.fold(name), name);
-                if (other != null && !other.equals(name) && mayBeUsed.test(name)) {
-                    throw SqlErrors.notAsInPostgres(
-                            "A pair of columns whose names differ only in case", "rename " + Identifiers.quote(name));
-                }
-            }
-        }
+    private Select withNamesAsMeant(Query query, Select written, Namespace names) {
+        Select select =
+                Labels.withStarsLabelled(withMergedColumnsFirst(written, names), star -> columnsOfStar(star, names));
+        Labels.requireKeysAreMeant(query.orderBy(), select, names.from());
+        return Labels.withGroupsByLabel(select, names.from());
+    }
+
+    /** None for anything but a plain star. */
+    private List<Column> columnsOfStar(Expr item, Namespace names) {
+        return item instanceof Expr.Star star && isPlainStar(star)
+                ? names.from().stream()
+                        .filter(column -> star.relation().isEmpty()
+                                ? !column.isHidden()
+                                : column.isOf(star.relation())
+                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name())))
+                        .filter(column -> star.exclude().stream()
+                                .noneMatch(name -> column.isNamed(name.path().getLast())))
+                        .toList()
+                : List.of();
     }
 
     /** Spells out a star over a join with USING, whose columns DuckDB lists in another order. */
@@ -249,10 +257,7 @@ final class Blocks {
         }
         List<Item> columns = names.from().stream()
                 .filter(column -> !column.isHidden())
-                .map(column -> Item.of(
-                        column.relation().isEmpty()
-                                ? Expr.Name.of(column.name())
-                                : Expr.Name.of(column.relation(), column.name())))
+                .map(Column::asItem)
                 .toList();
         if (Set.copyOf(columns).size() < columns.size()) {
             throw SqlErrors.notAsInPostgres("A star over USING and two columns of one name", "name the columns");
@@ -276,9 +281,6 @@ final class Blocks {
                     ? path.size() == 1 && Identifiers.same(items.get(index).name(), path.getFirst())
                     : key.value().equals(items.get(index).value()) && !(key.value() instanceof Expr.Literal);
             place = isSame ? index : -1;
-            if (isSame && key.value() instanceof Expr.Name(List<String> path)) {
-                requireLabelIsMeant(items.get(index), path.getFirst(), names);
-            }
         }
         Term own = expressions.translate(key.value(), names);
         Term value = place < 0 ? own : values.get(place);
@@ -297,18 +299,6 @@ final class Blocks {
                 key.nullsFirst() && !hasNoNulls);
     }
 
-    /** In PostgreSQL, {@code ORDER BY n} passes over a label {@code "N"}, and takes the column. */
-    private static void requireLabelIsMeant(Item item, String key, Namespace names) {
-        String label = item.name();
-        if (!label.equals(key)
-                && !label.equals(Identifiers.fold(label))
-                && !item.value().equals(Expr.Name.of(key))
-                && names.from().stream().anyMatch(column -> Identifiers.same(column.name(), key))) {
-            throw SqlErrors.notAsInPostgres(
-                    "A label and a column whose names differ only in case", "rename " + Identifiers.quote(label));
-        }
-    }
-
     private static boolean isCompared(Expr column, @Nullable Expr where) {
         return column instanceof Expr.Name
                 && Exprs.conjuncts(where).stream()
@@ -322,15 +312,8 @@ final class Blocks {
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < values.size(); index++) {
             Item item = select.items().get(index);
-            if (item.value() instanceof Expr.Star star && isPlainStar(star)) {
-                names.from().stream()
-                        .filter(column -> star.relation().isEmpty()
-                                ? !column.isHidden()
-                                : column.isOf(star.relation())
-                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name())))
-                        .filter(column -> star.exclude().stream()
-                                .noneMatch(name -> column.isNamed(name.path().getLast())))
-                        .forEach(columns::add);
+            if (isPlainStar(item.value())) {
+                columns.addAll(columnsOfStar(item.value(), names));
             } else if (hasStar(item.value())) {
                 columns.addAll(bound(Select.of(List.of(item), stub(names.from()), null)));
             } else {
@@ -361,9 +344,10 @@ final class Blocks {
             case Relation.None _ -> new From(relation, Columns.NONE);
             case Relation.Table table -> new From(table, named(columnsOf(table.name()), table.alias()));
             case Relation.Derived(Query query, Relation.Alias alias) -> {
-                requireNamesApart(query, _ -> alias.columns().isEmpty());
                 Block block = translate(query, outer);
-                yield new From(new Relation.Derived(block.query(), alias), named(block.columns(), alias));
+                Columns columns = ofSubquery(block, alias);
+                Relation.Alias apart = new Relation.Alias(alias.name(), listed(columns, alias), alias.sample());
+                yield new From(new Relation.Derived(block.query(), apart), columns);
             }
             case Relation.Values values -> values(values, outside);
             case Relation.TableFunction function -> function(function, outside);
@@ -500,6 +484,13 @@ final class Blocks {
                             || join.using().stream().anyMatch(column::isNamed))
                     .findFirst();
             twin.ifPresent(other -> {
+                if (dialect == SqlDialect.POSTGRES
+                        && Stream.concat(left.stream(), right.stream())
+                                .anyMatch(any -> Identifiers.same(any.label(), column.label())
+                                        && !any.label().equals(column.label())
+                                        && (any.isRenamed() || join.match() == Relation.Join.Match.NATURAL))) {
+                    throw Labels.differOnlyInCase(column.label());
+                }
                 rest.set(rest.indexOf(other), other.hidden());
                 Term merged = switch (join.type()) {
                     case FULL -> terms.anyOf(List.of(column.value(), other.value()));
@@ -520,6 +511,7 @@ final class Blocks {
         columns.replaceAll(column -> new Column(
                 column.relation(),
                 column.name(),
+                column.label(),
                 column.value().referredToAs(column.value().expr(), !isInner),
                 column.isHidden()));
         return columns;
@@ -533,7 +525,8 @@ final class Blocks {
                         named.size() < alias.columns().size() ? alias.columns().get(named.size()) : column.name();
                 boolean isHidden = hidden.contains(column);
                 Term value = column.value().referredToAs(Expr.Name.of(name), false);
-                named.add(new Column(alias.name(), name, value, isHidden));
+                named.add(new Column(
+                        alias.name(), name, name.equals(column.name()) ? column.label() : name, value, isHidden));
             }
             return named;
         });

@@ -44,7 +44,12 @@ final class Expressions {
 
     Term translate(Expr expr, Namespace names) {
         return switch (expr) {
-            case Expr.Name name -> column(name, names);
+            case Expr.Name name -> {
+                if (rewrites) {
+                    names.requireOneMeaning(name.path());
+                }
+                yield column(name, names);
+            }
             case Expr.Positional(int index) ->
                 reference(
                         expr,

@@ -1,6 +1,9 @@
 package io.tidewater.sql.postgres;
 
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,15 +14,26 @@ import org.jspecify.annotations.Nullable;
 final class Namespace {
     /**
      * @param relation the alias of its table, or empty
+     * @param name by which DuckDB knows it
+     * @param label by which PostgreSQL knows it
      * @param isHidden whether a bare star leaves it out
      */
-    record Column(String relation, String name, Term value, boolean isHidden) {
+    record Column(String relation, String name, String label, Term value, boolean isHidden) {
         Column(String name, Term value) {
-            this("", name, value, false);
+            this("", name, name, value, false);
         }
 
         Column hidden() {
-            return new Column(relation, name, value, true);
+            return new Column(relation, name, label, value, true);
+        }
+
+        boolean isRenamed() {
+            return !name.equals(label);
+        }
+
+        Item asItem() {
+            return new Item(
+                    relation.isEmpty() ? Expr.Name.of(name) : Expr.Name.of(relation, name), isRenamed() ? label : "");
         }
 
         boolean isNamed(String other) {
@@ -86,5 +100,31 @@ final class Namespace {
                         .findFirst())
                 .map(Column::value)
                 .or(outside);
+    }
+
+    /** Refuses a name if DuckDB, which ignores case, would take another column than the one that it spells. */
+    void requireOneMeaning(List<String> path) {
+        if (path.size() == 1
+                && from().stream().anyMatch(column -> column.isRenamed() && column.isOf(path.getFirst()))
+                && lookUp(path).get().isEmpty()) {
+            throw SqlErrors.notAsInPostgres("A row with two columns of one name", "rename one");
+        }
+        boolean isQualified = path.size() == 2;
+        boolean isShadowed = false;
+        for (Namespace level = this; level != null && path.size() <= 2; level = level.outer) {
+            for (Column column : level.from()) {
+                if (Identifiers.same(column.label(), path.getLast())
+                        && (!isQualified || column.isOf(path.getFirst()))) {
+                    if (!column.label().equals(path.getLast())
+                            || (isQualified && !column.relation().equals(path.getFirst()))) {
+                        isShadowed = true;
+                    } else if (isShadowed) {
+                        throw Labels.differOnlyInCase(String.join(".", path));
+                    } else {
+                        return;
+                    }
+                }
+            }
+        }
     }
 }

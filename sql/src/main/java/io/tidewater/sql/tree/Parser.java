@@ -99,10 +99,9 @@ public final class Parser {
             throw SqlErrors.invalid("Send exactly one statement in each request");
         }
         JsonNode statement = answer.path("statements").path(0).path("node");
-        if (SqlDialect.of(sql) == SqlDialect.POSTGRES) {
-            PostgresSyntax.restore(statement, select);
-        }
-        return QueryReader.read(statement);
+        return SqlDialect.of(sql) == SqlDialect.POSTGRES
+                ? PostgresSyntax.read(statement, select)
+                : QueryReader.read(statement);
     }
 
     private JsonNode serialize(String call, String sql, ObjectMapper json, Deadline deadline) {

@@ -9,6 +9,8 @@ import io.tidewater.core.schema.Identifiers;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Restores, in the JSON of DuckDB's parser, what PostgreSQL tells apart and that parser does not: {@code float} from {@code real},
@@ -44,8 +46,28 @@ final class PostgresSyntax {
         bytes = sql.getBytes(UTF_8);
     }
 
-    static void restore(JsonNode statement, String sql) {
+    static Query read(JsonNode statement, String sql) {
         new PostgresSyntax(sql).visit(statement, true);
+        Query query = QueryReader.read(statement);
+        if (sql.contains("\"")) {
+            query.blocks().forEach(block -> block.ctes().forEach(cte -> requireSpelledAlike(cte.name(), block, sql)));
+        }
+        return query;
+    }
+
+    /** {@code WITH "Readings"} does not hide the table {@code readings}. */
+    private static void requireSpelledAlike(String cte, Query scope, String sql) {
+        UnaryOperator<String> meant = name -> sql.contains(Identifiers.quote(name)) ? name : Identifiers.fold(name);
+        if (scope.blocks()
+                .flatMap(block -> block.body() instanceof Select select
+                        ? select.from().nodes(Relation.Table.class)
+                        : Stream.empty())
+                .anyMatch(table -> table.path().size() == 1
+                        && Identifiers.same(table.name(), cte)
+                        && !meant.apply(table.name()).equals(meant.apply(cte)))) {
+            throw SqlErrors.notAsInPostgres(
+                    "A pair of names that differ only in case", "rename " + Identifiers.quote(cte));
+        }
     }
 
     /** @param isNamed false in an expression's subquery, where DuckDB would let a label hide a column of an enclosing block */

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.server.format.Microseconds;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.server.postgres.types.TextFormat;
 import io.tidewater.server.postgres.wire.Message;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -216,10 +218,21 @@ final class CopyDecoder extends CopyRows {
                             .toCharArray();
                     rows.addText(column, text, 0, text.length);
                 }
+                case TIMESTAMP, TIMESTAMPTZ -> addTime(column, count);
                 default -> rows.addText(column, characters, 0, count);
             }
         } catch (IllegalArgumentException e) {
             throw rows.invalidValue(column, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void addTime(ColumnBuilder column, int count) {
+        if (Microseconds.hasMorePlaces(CharBuffer.wrap(characters, 0, count))) {
+            char[] text =
+                    Microseconds.roundIso(new String(characters, 0, count)).toCharArray();
+            rows.addText(column, text, 0, text.length);
+        } else {
+            rows.addText(column, characters, 0, count);
         }
     }
 

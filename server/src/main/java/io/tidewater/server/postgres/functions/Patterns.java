@@ -1,18 +1,18 @@
 package io.tidewater.server.postgres.functions;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's patterns in the syntax of RE2, which DuckDB runs. What RE2 lacks, such as a look-ahead, it refuses itself. */
 final class Patterns {
-    /** An escape, a bracket expression, or any other character. */
-    private static final Pattern PART = Pattern.compile("(?s)\\\\.|\\[\\^?+]?+(?:\\[:[a-z]++:]|\\\\.|[^]])*+]|.");
+    /** An escape, a bracket expression, a quantifier, the start of a group, or any other character. */
+    private static final Pattern PART = Pattern.compile(
+            "(?s)\\\\x\\p{XDigit}{2}|\\\\.|\\[\\^?+]?+(?:\\[:[a-z]++:]|\\\\.|[^]])*+]|\\(\\?:|\\(\\?i\\)|"
+                    + RegexTree.QUANTIFIER + "|.");
 
     private static final Pattern CLASS = Pattern.compile("(?s)\\[:([a-z]++):]|\\\\.");
+    private static final Pattern MEMBER = Pattern.compile(CLASS + "|[\\[&]");
     private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.?)");
 
     private Patterns() {}
@@ -24,8 +24,10 @@ final class Patterns {
         }
         List<String> parts =
                 PART.matcher(pattern).results().map(part -> part.group()).toList();
-        if (needsLongest) {
-            requireOneReading(parts);
+        if (needsLongest && !MatchOrder.isSame(RegexTree.of(parts))) {
+            throw new IllegalArgumentException(
+                    "a pattern whose first match may not be the one that PostgreSQL takes is not supported;"
+                            + " put longer alternatives first, and do not mix greedy and lazy quantifiers");
         }
         // There a point also matches the end of a line.
         StringBuilder result = new StringBuilder("(?s)");
@@ -59,36 +61,21 @@ final class Patterns {
                         }));
     }
 
-    /** Of several alternatives that match, PostgreSQL takes the longest and RE2 the first. They agree unless a later one goes on. */
-    private static void requireOneReading(List<String> parts) {
-        Deque<List<StringBuilder>> groups = new ArrayDeque<>();
-        groups.push(new ArrayList<>(List.of(new StringBuilder())));
-        for (String part : parts) {
-            if (part.equals(")") && groups.size() > 1) {
-                requireNoPrefix(groups.pop());
-            }
-            if (part.equals("|")) {
-                groups.getFirst().add(new StringBuilder());
-            } else {
-                groups.getFirst().getLast().append(part);
-            }
-            if (part.equals("(")) {
-                groups.push(new ArrayList<>(List.of(new StringBuilder())));
-            }
+    /** One character or class of a pattern, in Java's syntax. */
+    static String classInJava(String part) {
+        String translated = regexp(part, false).substring("(?s)".length());
+        if (!translated.startsWith("[") || translated.length() == 1) {
+            return translated.equals(".") || translated.startsWith("\\") ? translated : Pattern.quote(translated);
         }
-        requireNoPrefix(groups.getFirst());
-    }
-
-    private static void requireNoPrefix(List<StringBuilder> alternatives) {
-        List<String> texts = alternatives.stream()
-                .map(text -> text.toString().replaceFirst("^\\?:", ""))
-                .toList();
-        for (int later = 1; later < texts.size(); later++) {
-            if (texts.subList(0, later).stream().anyMatch(texts.get(later)::startsWith)) {
-                throw new IllegalArgumentException(
-                        "an alternative that begins a later one is not supported; put the longer first");
-            }
-        }
+        return "["
+                + MEMBER.matcher(translated.substring(1))
+                        .replaceAll(found -> Matcher.quoteReplacement(
+                                switch (found.group(1)) {
+                                    case null -> found.group().length() == 1 ? "\\" + found.group() : found.group();
+                                    case "xdigit" -> "\\p{XDigit}";
+                                    case "ascii" -> "\\p{ASCII}";
+                                    case String name -> "\\p{%S%s}".formatted(name.charAt(0), name.substring(1));
+                                }));
     }
 
     /** With a first group for what {@code substring} gives, which is the whole match if the pattern has none. */

@@ -22,26 +22,24 @@ import io.tidewater.server.postgres.types.TextFormat;
 import io.tidewater.spi.sql.ScalarFunction;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that {@code io.tidewater.sql.postgres} translates into. Each gives NULL if an argument is NULL. */
 public final class PostgresFunctions implements ScalarFunction.Library {
-    private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]++)?");
+    private static final int REMEMBERED_PATTERNS = 256;
+    private static final int MAX_REMEMBERED_CHARS = 2_000;
+    private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:[\\d.]{2,9})?");
     private static final Pattern SHORT_YEAR = Pattern.compile("\\s*+\\d\\d?[-/]");
     private static final Pattern POSIX_ZONE = Pattern.compile("(?:[A-Z]{3,6})?([-+]?)(\\d\\d?)(?::(\\d\\d))?");
     private static final Pattern AFTER_NEGATIVE = Pattern.compile("(-\\d+ [a-z]+ )(\\d)");
-    private static final Set<String> ZONES = ZoneId.getAvailableZoneIds().stream()
-            .map(zone -> zone.toUpperCase(Locale.ROOT))
-            .collect(Collectors.toUnmodifiableSet());
 
     private interface Row {
         @Nullable
@@ -68,8 +66,8 @@ public final class PostgresFunctions implements ScalarFunction.Library {
                                 .replaceAll("$1+$2")
                                 .replaceAll("(-1 (year|mon|day))\\b", "$1s")),
                 ofText("pg_regexp", pattern -> Patterns.regexp(pattern, false)),
-                ofText("pg_regexp_longest", pattern -> Patterns.regexp(pattern, true)),
-                ofText("pg_regexp_group", Patterns::withGroup),
+                ofText("pg_regexp_longest", remembered(pattern -> Patterns.regexp(pattern, true))),
+                ofText("pg_regexp_group", remembered(Patterns::withGroup)),
                 ofText("pg_replacement", Patterns::replacement),
                 function(
                         "pg_similar",
@@ -121,7 +119,7 @@ public final class PostgresFunctions implements ScalarFunction.Library {
     private static @Nullable Integer secondsEast(String zone) {
         String name = zone.toUpperCase(Locale.ROOT);
         String known = TimeWords.offsetOfAny(name);
-        if (known == null && (name.contains("/") || ZONES.contains(name)) && !name.equals("GMT0")) {
+        if (known == null && (name.contains("/") || TimeWords.isPlace(name)) && !name.equals("GMT0")) {
             return null;
         }
         Matcher parts = POSIX_ZONE.matcher(known == null ? name : known);
@@ -139,6 +137,17 @@ public final class PostgresFunctions implements ScalarFunction.Library {
 
     private static String text(ColumnBatch arguments, int column, int row) {
         return arguments.column(column).textAt(row);
+    }
+
+    /** Checking a pattern can take a millisecond, which is too long for each row. */
+    private static UnaryOperator<String> remembered(UnaryOperator<String> body) {
+        Map<String, String> known = new ConcurrentHashMap<>();
+        return pattern -> {
+            if (known.size() > REMEMBERED_PATTERNS) {
+                known.clear();
+            }
+            return pattern.length() > MAX_REMEMBERED_CHARS ? body.apply(pattern) : known.computeIfAbsent(pattern, body);
+        };
     }
 
     private static ScalarFunction ofText(String name, UnaryOperator<String> body) {

@@ -4,6 +4,7 @@ import io.tidewater.server.format.TimeWords;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.Spelling;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
@@ -139,10 +140,13 @@ final class Casts {
 
     /** The string at this index without its word, if a time's type stands before it, as in {@code TIME '02:00 PM'}. */
     static Optional<String> typedTime(List<Lexeme> lexemes, int at) {
-        return followsTimeType(lexemes, at)
-                ? Optional.ofNullable(TimeWords.asInPostgres(lexemes.get(at).value()))
-                        .map(Lexer::quote)
-                : Optional.empty();
+        String text = lexemes.get(at).value();
+        if (followsTimeType(lexemes, at) && !is(lexemes, at - 3, "at")) {
+            Spelling.requireKnownWords(text);
+        } else if (!is(lexemes, at - 1, "interval")) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(TimeWords.asInPostgres(text)).map(Lexer::quote);
     }
 
     static boolean followsTimeType(List<Lexeme> lexemes, int at) {

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * The service gives its expressions their meanings.
  */
 final class Dialect implements CatalogRewriter.Context {
-    private static final Pattern MAY_CHANGE =
-            Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{" + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]");
+    private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{"
+            + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
     private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|view");
     private static final int MAX_PRECISION = 38;
@@ -44,7 +44,12 @@ final class Dialect implements CatalogRewriter.Context {
         String sql = statement.sql();
         consulted = false;
         String respelled = mayChange(sql) ? respell(statement, Lexer.all(sql), new BitSet()) : sql;
-        return session.variables().dialect().mark(CatalogRewriter.rewrite(respelled, this));
+        return marked(CatalogRewriter.rewrite(respelled, this));
+    }
+
+    private String marked(String sql) {
+        SqlDialect dialect = session.variables().dialect();
+        return dialect.mark(dialect == SqlDialect.POSTGRES ? QuotedNames.setApart(sql) : sql);
     }
 
     private static boolean mayChange(String sql) {
@@ -63,9 +68,7 @@ final class Dialect implements CatalogRewriter.Context {
             List<Lexeme> lexemes = Lexer.all(sql);
             sql = respell(statement, lexemes, storedAsTheyAre(lexemes, statement));
         }
-        return HAS_EXPRESSIONS.matcher(sql).find()
-                ? session.variables().dialect().mark(sql)
-                : sql;
+        return HAS_EXPRESSIONS.matcher(sql).find() ? marked(sql) : sql;
     }
 
     @Override

@@ -140,6 +140,7 @@ public final class Parameters {
             case NUMERIC -> shortened(parseDecimal(text.strip()));
             case BYTEA -> TextFormat.parseBytes(given);
             case DATE, TIMESTAMP -> {
+                Spelling.requireKnownWords(text);
                 Matcher zoned = withOffset(text);
                 yield zoned == null ? text : zoned.group(1);
             }
@@ -150,7 +151,10 @@ public final class Parameters {
                         : zoned.group(1) + " 00:00:00"
                                 + text.substring(DATE_CHARS).strip();
             }
-            case TIME -> text;
+            case TIME -> {
+                Spelling.requireKnownWords(text);
+                yield text;
+            }
             case INTERVAL -> Spelling.interval(text);
             default -> meant == null ? given : new WordedText(given, meant);
         };

@@ -1,5 +1,8 @@
 package io.tidewater.server.postgres.types;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.server.format.Microseconds;
 import io.tidewater.server.format.TimeWords;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,7 +81,7 @@ public enum Spelling {
     public boolean isPlain(String text) {
         return switch (this) {
             case FRACTION -> false;
-            case MOMENT, CLOCK -> Parts.PLAIN_TIME.matcher(text).matches();
+            case MOMENT, CLOCK -> Parts.PLAIN_TIME.matcher(text).matches() && !Microseconds.hasMorePlaces(text);
             case TRUTH -> !text.strip().regionMatches(true, 0, "o", 0, 1);
             default -> !isMisread(text);
         };
@@ -88,7 +91,7 @@ public enum Spelling {
     public boolean isCastRightly(String text) {
         return this == FRACTION
                 || isPlain(text)
-                || (this == MOMENT && Parts.FULL_TIME.matcher(text).matches());
+                || (this == MOMENT && Parts.FULL_TIME.matcher(text).matches() && !Microseconds.hasMorePlaces(text));
     }
 
     /** Whether a day's time is past midnight. */
@@ -108,6 +111,7 @@ public enum Spelling {
             return isNumber ? Optional.of(Parameters.parseNumber(bare)) : Optional.empty();
         }
         if (type.startsWith("TIME") || type.equals("DATE")) {
+            requireKnownWords(text);
             return this == ENDLESS ? Optional.of(bare) : timeAs(type, text).map(time -> time);
         }
         return Optional.ofNullable(
@@ -124,10 +128,19 @@ public enum Spelling {
                 });
     }
 
+    /** For the text of a date or a time. */
+    public static void requireKnownWords(String time) {
+        TimeWords.findUnknown(time).ifPresent(word -> {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_SQL,
+                    "Conversion Error: the word %s is not supported in a date or a time".formatted(word));
+        });
+    }
+
     /** DuckDB reads nothing after an interval's clock. */
     static String interval(String text) {
         return Parts.AGO
-                .matcher(text)
+                .matcher(Microseconds.round(text))
                 .replaceFirst(ago ->
                         "$1$2 hours $1$3 minutes $1%s seconds ago".formatted(Objects.toString(ago.group(4), "0")));
     }
