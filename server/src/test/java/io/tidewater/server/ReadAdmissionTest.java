@@ -42,6 +42,21 @@ class ReadAdmissionTest {
     }
 
     @Test
+    void hotRowsFromBeforeItsStartTimeDoNotMakeAQueryLong() throws IOException {
+        Map<String, String> settings = Map.of("query.long_bytes", "100KiB", "seal.interval", "1h");
+        try (InProcessCluster cluster = new InProcessCluster(directory, settings);
+                TidewaterClient client = cluster.client().build()) {
+            fill(client);
+            String scan = "EXPLAIN SELECT median(wh) FROM t WHERE ts >= '2026-06-01'";
+            InProcessCluster.eventually(() -> cluster.sql(0, scan).toString().contains("as a short query"));
+
+            client.query(ROWS);
+
+            assertThat(cluster.sql(0, scan).toString()).contains("as a short query");
+        }
+    }
+
+    @Test
     void aKnownStatementWaitsAndIsRefusedBeforeItIsPlanned() throws IOException {
         Map<String, String> settings =
                 Map.of("query.short_concurrency", "1", "query.queue_length", "1", "query.short_time", "1h");

@@ -8,6 +8,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -36,17 +37,22 @@ final class TableSizes {
         });
     }
 
-    /** Whether the hot rows and the files that the filters leave have more rows than this. False if the store does not say quickly. */
+    /**
+     * Whether the filters leave more rows than this. False if the store does not say quickly. Only their leaders know the times of hot
+     * rows, which are one seal's worth or two. So once there are files, no more hot rows count than the filters leave of those.
+     */
     boolean exceeds(long maxRows, Cut cut, List<ColumnFilter> filters, Deadline deadline) {
-        if (catalog.isStoreDown() || catalog.knownBoundary(cut.tableId()) == null) {
+        long[] boundary = catalog.knownBoundary(cut.tableId());
+        if (catalog.isStoreDown() || boundary == null) {
             return false;
         }
+        boolean hasFiles = Arrays.stream(boundary).anyMatch(position -> Position.index(position) > 0);
         return measure(cut, filters, deadline, false, (files, hotRows) -> {
-            long rows = hotRows;
+            long rows = 0;
             for (Iterator<DataFile> more = files.iterator(); rows <= maxRows && more.hasNext(); ) {
                 rows += more.next().rowCount();
             }
-            return rows > maxRows;
+            return rows + (hasFiles ? Math.min(rows, hotRows) : hotRows) > maxRows;
         });
     }
 
