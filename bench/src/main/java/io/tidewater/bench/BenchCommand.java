@@ -75,6 +75,11 @@ public abstract class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-reads", description = "Leaves out the workload's reads. The audit still runs.")
     private boolean noReads;
 
+    @Option(
+            names = "--settle",
+            description = "Also waits for the merges that the load leaves for later, and counts their CPU.")
+    private boolean settle;
+
     @Option(names = "--drop", description = "Drops the run's tables after a sound audit.")
     private boolean drop;
 
@@ -133,7 +138,9 @@ public abstract class BenchCommand implements Callable<Integer> {
                         .rows();
             }
             report = new Report(
-                    run.load(seconds != null ? seconds : workload.seconds(), isClosedLoop(), log), run.verdict());
+                    run.load(seconds != null ? seconds : workload.seconds(), isClosedLoop(), log),
+                    settle ? run.settle() : null,
+                    run.verdict());
             log.accept("Auditing.");
             run.audit();
             if (drop && report.isSound()) {

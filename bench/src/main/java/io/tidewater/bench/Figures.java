@@ -23,8 +23,8 @@ record Figures(Scoreboard board, ServerUsage usage, boolean drained, int shards)
         return rows() / seconds();
     }
 
-    double rowsPerCpuSecond() {
-        return usage.cpuSeconds() == 0 ? 0 : rows() * shards / usage.cpuSeconds();
+    double rowsPerCpuSecond(double laterCpuSeconds) {
+        return usage.cpuSeconds() == 0 ? 0 : rows() * shards / (usage.cpuSeconds() + laterCpuSeconds);
     }
 
     List<String> missedLimits() {

@@ -8,9 +8,14 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** A run's results, for people and for programs. */
-record Report(Figures figures, Verdict verdict) {
+/**
+ * A run's results, for people and for programs.
+ *
+ * @param laterCpuSeconds of the merges that followed the load, if they were waited for
+ */
+record Report(Figures figures, @Nullable Double laterCpuSeconds, Verdict verdict) {
     private static final String ROW = "%-18s %11s %7s %9s %9s %9s %9s %9s  %s%n";
 
     /** Whether all that was asked was answered, judged and right. */
@@ -48,8 +53,13 @@ record Report(Figures figures, Verdict verdict) {
                 "The nodes used %,.1f CPU-seconds%s: %,.0f rows for each. The largest had %,d MiB resident.",
                 usage.cpuSeconds(),
                 usage.isCurrent() ? "" : " or more, as some did not answer",
-                figures.rowsPerCpuSecond(),
+                figures.rowsPerCpuSecond(0),
                 usage.peakResidentBytes() >> 20));
+        if (laterCpuSeconds != null) {
+            out.println(format(
+                    "Later merges took %,.1f more, which leaves %,.0f rows for each.",
+                    laterCpuSeconds, figures.rowsPerCpuSecond(laterCpuSeconds)));
+        }
         out.println(format(
                 "Answers, audits included: %,d right, %,d wrong, %,d not checked.",
                 verdict.rightAnswers(), verdict.wrongAnswers(), verdict.uncheckedAnswers()));
@@ -65,7 +75,7 @@ record Report(Figures figures, Verdict verdict) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         json.put("rows", figures.rows())
                 .put("rows_per_second", Math.round(figures.rowsPerSecond()))
-                .put("rows_per_cpu_second", Math.round(figures.rowsPerCpuSecond()))
+                .put("rows_per_cpu_second", Math.round(figures.rowsPerCpuSecond(0)))
                 .putNull("ack_p99_ms")
                 .putNull("write_to_answer_p99_ms")
                 .put("wrong_answers", verdict.wrongAnswers())
@@ -79,6 +89,10 @@ record Report(Figures figures, Verdict verdict) {
                 .put("server_cpu_complete", figures.usage().isCurrent())
                 .put("peak_resident_bytes", figures.usage().peakResidentBytes())
                 .put("longest_ack_stall_ms", rounded(stallMillis()));
+        if (laterCpuSeconds != null) {
+            json.put("later_cpu_seconds", rounded(laterCpuSeconds))
+                    .put("settled_rows_per_cpu_second", Math.round(figures.rowsPerCpuSecond(laterCpuSeconds)));
+        }
         figures.missedLimits().forEach(json.putArray("limits_missed")::add);
         figures.board().latencies().forEach((name, latency) -> {
             json.put(name + "_count", latency.count()).put(name + "_failed", latency.failures());

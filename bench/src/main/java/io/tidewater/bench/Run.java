@@ -8,6 +8,7 @@ import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.Target;
 import io.tidewater.bench.workload.Workload;
+import io.tidewater.client.Row;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
@@ -36,6 +37,11 @@ final class Run implements AutoCloseable {
     private static final long LEAD_IN_NANOS = Timeline.SECOND_NANOS / 5;
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(10);
+
+    /** Longer than the pause that a backfill's merges wait for, and one of those merges. */
+    private static final Duration SETTLED_AFTER = Duration.ofSeconds(50);
+
+    private static final Duration SETTLE_PAUSE = Duration.ofSeconds(3);
 
     private interface Task {
         void run() throws InterruptedException;
@@ -174,6 +180,31 @@ final class Run implements AutoCloseable {
         boolean drained = drain();
         usage.sample();
         return new Figures(board, usage, drained, shard.count());
+    }
+
+    /**
+     * Waits until no file has changed for a while, and returns the nodes' CPU-seconds up to the last change. That is the cost of the
+     * merges which the load has left for later.
+     */
+    double settle() throws InterruptedException {
+        ServerUsage usage = new ServerUsage(client);
+        double cpuSeconds = 0;
+        List<Long> lastFiles = List.of();
+        for (long changedNanos = Timeline.now(); Timeline.now() - changedNanos < SETTLED_AFTER.toNanos(); ) {
+            usage.sample();
+            Row row = client.query(
+                            "SELECT count(*) AS n, coalesce(sum(added_version), 0)::BIGINT AS v FROM system.files")
+                    .toList()
+                    .getFirst();
+            List<Long> files = List.of(row.getLong("n"), row.getLong("v"));
+            if (!files.equals(lastFiles)) {
+                lastFiles = files;
+                changedNanos = Timeline.now();
+                cpuSeconds = usage.cpuSeconds();
+            }
+            Thread.sleep(SETTLE_PAUSE);
+        }
+        return cpuSeconds;
     }
 
     void audit() throws InterruptedException {
