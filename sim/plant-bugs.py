@@ -108,10 +108,23 @@ PLANNER_BUGS = {
     "both-tiers-are-read": ("ReadPlanner", "new Split(cold, hot,", "new Split(cold, unread,"),
     "skips-files-that-are-wanted": ("ReadPlanner", "= cold.after(range)", "= cold.through(range)"),
     "partial-cover-counts-as-whole": ("Tiling", "unread = unread.minus(ranges);", "unread = PositionRanges.EMPTY;"),
-    "trip-trusts-an-unproved-partition": ("TripProtocol", "position < 0 ? UNPROVED :", ""),
-    "trip-keeps-its-basis-as-the-cut": ("Itinerary", "positions[partitions[index]] = answer.through()[index];", ""),
-    "trip-skips-nodes-that-lead-nothing": ("Itinerary", "addStop(node, NO_PARTITIONS, stored);", ""),
-    "trip-takes-a-part-for-the-whole": ("Itinerary", "rows.set(read, null);", ""),
+    "batch-trusts-an-unproved-partition": ("BatchProgress", "!= ProvedPositions.UNPROVED", "!= -2"),
+    "batch-keeps-its-base-as-the-cut": (
+        "BatchProgress",
+        "positions[task.partitions()[index]] = response",
+        "long unused = response",
+    ),
+    "batch-ignores-the-chosen-cut": ("BatchProgress", "chosen.position(partition)", "0"),
+    "batch-skips-the-chosen-rows": ("BatchProgress", "reads.forEach(read -> read.hot.expect(ranges));", ""),
+    "batch-skips-nodes-that-lead-nothing": (
+        "BatchProgress",
+        "nodes.addAll(byNode == null",
+        "nodes.addAll(!leaders.isEmpty()",
+    ),
+    "batch-takes-a-part-for-the-whole": ("BatchProgress", "read.hot.expect(missing);", ""),
+    "batch-drops-deferred-rows": ("BatchProgress", "read.hot.expect(task.rangesUpTo(response.proved()));", ""),
+    "batch-drops-abandoned-files": ("BatchProgress", "wasAwaited && index <", "round.fetches && wasAwaited && index <"),
+    "batch-reads-answered-files-again": ("BatchProgress", "wasAwaited && index <", "index <"),
 }
 
 MIRROR_BUGS = {

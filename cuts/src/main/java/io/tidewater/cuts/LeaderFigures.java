@@ -7,6 +7,8 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.stage.PositionProver;
+import io.tidewater.spi.stage.ProvedPositions;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
@@ -83,6 +85,7 @@ final class LeaderFigures {
     private final Cluster cluster;
     private final StageSources sources;
     private final StartRecords starts;
+    private final PositionProver prover;
     private final Task sampling;
     private final Map<Long, TableState> tables = new ConcurrentHashMap<>();
 
@@ -100,6 +103,7 @@ final class LeaderFigures {
         this.starts = starts;
         this.cluster = cluster;
         this.sources = sources;
+        this.prover = new PositionProver(self, cluster, sources.logs());
         sampling = background.task("Sampling lag", Background.NO_TABLE, threads, this::tick);
         cluster.subscribe(state -> {
             Map<String, Long> current = DurableBaseline.runsOf(state);
@@ -150,16 +154,16 @@ final class LeaderFigures {
     }
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
-        return sources.logs().provePositions(tableId).thenCompose(positions -> answer(tableId, positions));
+        return vouched(tableId, self);
     }
 
     /** For the partitions that this node follows from a late leader. */
     CompletableFuture<StageProtocol.Replicated> vouched(long tableId, String leaderId) {
-        return sources.logs().provePositionsFor(tableId, leaderId).thenCompose(positions -> answer(tableId, positions));
+        return prover.prove(tableId, leaderId).thenCompose(proof -> answer(tableId, proof));
     }
 
-    private CompletableFuture<StageProtocol.Replicated> answer(long tableId, long[] positions) {
-        StageProtocol.Replicated proved = StageProtocol.Replicated.of(schemaVersion(tableId), positions);
+    private CompletableFuture<StageProtocol.Replicated> answer(long tableId, ProvedPositions proof) {
+        StageProtocol.Replicated proved = StageProtocol.Replicated.of(proof.schemaVersion(), proof.byPartition());
         return starts.lastRowsHere(tableId, proved.partitions(), proved.positions())
                 .thenApply(proved::withLastRows);
     }
@@ -175,12 +179,6 @@ final class LeaderFigures {
                         figures.partitions(),
                         stages.stream().map(CompletableFuture::join).toList(),
                         figures.changeCount()));
-    }
-
-    /** A node takes no row of a schema that it has not heard of, so this covers all positions that were read before it. */
-    private int schemaVersion(long tableId) {
-        TablePlacement table = cluster.state().tables().get(tableId);
-        return table == null ? 0 : table.definition().schema().version();
     }
 
     /** A leader that has only just begun gets a moment to learn the catalog version, rather than give no durable figure. */
@@ -214,7 +212,7 @@ final class LeaderFigures {
                 .prove(table.id())
                 .thenApplyAsync(
                         led -> new StageProtocol.Figures(
-                                schemaVersion(table.id()),
+                                prover.schemaVersion(table.id()),
                                 led.stream().mapToInt(LedPartition::partition).toArray(),
                                 Stage.allOf(table).stream()
                                         .map(stage -> stage.isInLog()

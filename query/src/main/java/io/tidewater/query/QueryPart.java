@@ -6,13 +6,13 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.Sources;
+import io.tidewater.scan.batch.BatchScheduler;
+import io.tidewater.scan.batch.BatchWorker;
 import io.tidewater.scan.coordinator.RepeatedRollups;
-import io.tidewater.scan.coordinator.ScanRoute;
 import io.tidewater.scan.coordinator.ScanService;
+import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EnginePart;
-import io.tidewater.scan.trip.TripServer;
-import io.tidewater.scan.trip.Trips;
 import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
@@ -53,7 +53,8 @@ public final class QueryPart implements AutoCloseable {
     private final Coordinator coordinator;
     private final MirroredReads mirrored;
     private final ShortReads shortReads;
-    private final List<TripServer<?, ?>> tripServers;
+    private final BatchScheduler batches;
+    private final List<BatchWorker<?, ?>> batchWorkers;
 
     private QueryPart(
             ScanService scans,
@@ -61,11 +62,13 @@ public final class QueryPart implements AutoCloseable {
             Coordinator coordinator,
             MirroredReads mirrored,
             TripReads byTrips,
-            List<TripServer<?, ?>> tripServers) {
+            BatchScheduler batches,
+            List<BatchWorker<?, ?>> batchWorkers) {
         this.shortReads =
                 ((ShortReads) QueryPart::countAgainstQuota).orElse(mirrored).orElse(byTrips);
-        this.tripServers = tripServers;
+        this.batchWorkers = batchWorkers;
         this.mirrored = mirrored;
+        this.batches = batches;
         this.scans = scans;
         this.derived = derived;
         this.coordinator = coordinator;
@@ -94,16 +97,18 @@ public final class QueryPart implements AutoCloseable {
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
-        ScanRoute scanRoute = new ScanRoute(node.nodeId(), cluster, catalog, remembering, worker);
+        ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
+        BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
         return new QueryPart(
                 scans,
                 derived,
                 coordinator,
                 new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine),
-                new TripReads(node.metrics(), coordinator, readers, scanRoute, new Trips(node, cluster)),
+                new TripReads(node.metrics(), coordinator, readers, scanSource, batches),
+                batches,
                 List.of(
-                        new TripServer<>(node, cluster, logs, scanRoute),
-                        new TripServer<>(node, cluster, logs, derived.route())));
+                        new BatchWorker<>(node, cluster, logs, scanSource),
+                        new BatchWorker<>(node, cluster, logs, derived.route())));
     }
 
     /** Every port offers its statements to the short reads first, so they are counted here, whichever path answers. */
@@ -138,7 +143,8 @@ public final class QueryPart implements AutoCloseable {
     @Override
     public void close() {
         mirrored.close();
-        tripServers.forEach(TripServer::close);
+        batches.close();
+        batchWorkers.forEach(BatchWorker::close);
         coordinator.close();
         derived.close();
         scans.close();

@@ -19,6 +19,7 @@ import io.tidewater.log.sim.Write;
 import io.tidewater.spi.cluster.ClusterState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A client that asks one query after another, each on any node: with the token of a recent write, at an earlier cut, or
@@ -60,9 +61,9 @@ final class SimReader {
         if (!cuts.isEmpty() && scheduler.chance(0.2)) {
             scan(scheduler.oneOf(cuts));
         } else if (scheduler.chance(0.3)) {
-            takeTrip(floor, receipts.isEmpty() ? null : receipts.getLast());
+            readInBatch(floor, receipts.isEmpty() ? null : receipts.getLast());
         } else if (receipts.isEmpty()) {
-            chooseCut(floor, null, new long[world.partitions], 0);
+            chooseCut(floor, null);
         } else {
             awaitToken(
                     floor,
@@ -71,25 +72,26 @@ final class SimReader {
     }
 
     /** Its cut must have the latest acknowledged row, though no token asks for that. */
-    private void takeTrip(long[] floor, Receipt latest) {
+    private void readInBatch(long[] floor, Receipt latest) {
         ClusterState state = controller.stateOn(coordinator);
         Root version = ((CommittedLake) world.lake).knownOn(coordinator);
         Receipt replicated = latest == null || latest.ack().level() == Level.ACCEPTED ? null : latest;
-        Runnable generalPath = () -> chooseCut(floor, replicated, new long[world.partitions], 0);
+        Runnable generalPath = () -> chooseCut(floor, replicated);
         if (state == null || version == null) {
             generalPath.run();
             return;
         }
-        new SimTrip(
+        new SimBatch(
                         world,
-                        state,
+                        coordinator,
                         version,
+                        chosen -> gatherCut(new long[world.partitions], 0, chosen),
                         (cut, rows) -> {
                             note(cut, floor, replicated);
                             check(PositionRanges.upTo(cut.positions()), rows);
                         },
                         generalPath)
-                .start();
+                .start(state);
     }
 
     private void awaitToken(long[] floor, Receipt receipt) {
@@ -111,12 +113,20 @@ final class SimReader {
             if (scheduler.chance(0.2)) {
                 ((CommittedLake) world.lake).hurry(leader);
             }
-            chooseCut(floor, survived ? receipt : null, new long[world.partitions], 0);
+            chooseCut(floor, survived ? receipt : null);
         });
     }
 
-    /** Asks each partition's leader in turn. No position may be below {@code floor}, which was known before the query. */
-    private void chooseCut(long[] floor, Receipt token, long[] positions, int partition) {
+    /** No position may be below {@code floor}, which was known before the query. */
+    private void chooseCut(long[] floor, Receipt token) {
+        gatherCut(new long[world.partitions], 0, cut -> {
+            note(cut, floor, token);
+            scan(cut);
+        });
+    }
+
+    /** Asks each partition's leader in turn. */
+    private void gatherCut(long[] positions, int partition, Consumer<Cut> then) {
         if (partition < world.partitions) {
             requests.ask(
                     leader(partition),
@@ -126,16 +136,14 @@ final class SimReader {
                     reply -> {
                         if (reply.problem() == null && reply.value().isPresent()) {
                             positions[partition] = reply.value().get().replicated();
-                            chooseCut(floor, token, positions, partition + 1);
+                            gatherCut(positions, partition + 1, then);
                         } else {
-                            scheduler.after(RETRY_MILLIS, () -> chooseCut(floor, token, positions, partition));
+                            scheduler.after(RETRY_MILLIS, () -> gatherCut(positions, partition, then));
                         }
                     });
             return;
         }
-        Cut cut = new Cut(TABLE, positions, 1, Floors.NONE);
-        note(cut, floor, token);
-        scan(cut);
+        then.accept(new Cut(TABLE, positions, 1, Floors.NONE));
     }
 
     private void note(Cut cut, long[] floor, Receipt token) {

@@ -8,6 +8,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Row;
+import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.sim.Requests;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
@@ -28,7 +29,13 @@ final class SimScan {
     private static final long TIMEOUT_MILLIS = 30_000;
     private static final long RETRY_MILLIS = 100;
 
-    private record HotPart(PositionRanges covered, List<Row> rows) {}
+    record HotPart(PositionRanges covered, List<Row> rows) {
+        static HotPart of(LogNode log, PositionRanges wanted, CommittedLake lake) {
+            try (HotRows hot = log.reader().pin(TABLE, wanted, Long.MAX_VALUE)) {
+                return new HotPart(hot.covered(), lake.rowsOf(hot));
+            }
+        }
+    }
 
     private final World world;
     private final Scheduler scheduler;
@@ -141,21 +148,13 @@ final class SimScan {
         // Sometimes so late that the rows have been trimmed.
         scheduler.after(
                 scheduler.chance(0.1) ? scheduler.between(1, 1_500) : 0,
-                () -> new Requests(world)
-                        .ask(
-                                node,
-                                log -> {
-                                    try (HotRows hot = log.reader().pin(TABLE, ranges, Long.MAX_VALUE)) {
-                                        return new HotPart(hot.covered(), lake.rowsOf(hot));
-                                    }
-                                },
-                                reply -> {
-                                    if (reply.problem() == null) {
-                                        rows.addAll(reply.value().rows());
-                                        course.coverHot(List.of(reply.value().covered()));
-                                    }
-                                    ended.run();
-                                }));
+                () -> new Requests(world).ask(node, log -> HotPart.of(log, ranges, lake), reply -> {
+                    if (reply.problem() == null) {
+                        rows.addAll(reply.value().rows());
+                        course.coverHot(List.of(reply.value().covered()));
+                    }
+                    ended.run();
+                }));
     }
 
     private void readFiles(Root version, PlannedScan.Round round, ClusterState state) {

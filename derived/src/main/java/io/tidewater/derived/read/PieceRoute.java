@@ -2,8 +2,6 @@ package io.tidewater.derived.read;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.Selection;
@@ -12,28 +10,34 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
-import io.tidewater.scan.trip.Errand;
-import io.tidewater.scan.trip.Route;
-import io.tidewater.scan.trip.Terms;
-import io.tidewater.scan.trip.TripProtocol;
-import io.tidewater.scan.trip.TripProtocol.Order;
+import io.tidewater.scan.batch.BatchProtocol;
+import io.tidewater.scan.batch.BatchProtocol.Request;
+import io.tidewater.scan.batch.BatchProtocol.Response;
+import io.tidewater.scan.batch.BatchProtocol.Result;
+import io.tidewater.scan.batch.BatchProtocol.Rows;
+import io.tidewater.scan.batch.BatchProtocol.Skipped;
+import io.tidewater.scan.batch.BatchProtocol.Task;
+import io.tidewater.scan.batch.BatchProtocol.Work;
+import io.tidewater.scan.batch.ReadParameters;
+import io.tidewater.scan.batch.ReadRequest;
+import io.tidewater.scan.batch.ReadSource;
+import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
 import io.tidewater.spi.node.GroupMethod;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Takes reads of views and indexes on trips. Their basis is the manifest, so they visit only leaders and owners of pieces. */
-public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry> {
+/** Lets reads of views and indexes run in batches. Their base snapshot is the manifest, so they visit only leaders and owners of pieces. */
+public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.Entry> {
     /** @param selection without its filters and its search's text */
     public record Shape(StageId stage, long floorMicros, Selection selection) {}
 
-    private final GroupMethod<Order<Shape>, TripProtocol.Stop<Manifest.Entry>, TripProtocol.Answer> method =
-            TripProtocol.method(613, "pieces.trip", Shape.class, ReadProtocol.ENTRIES);
+    private final GroupMethod<Request<Shape>, Task<Manifest.Entry>, Response> method =
+            BatchProtocol.method(613, "pieces.batch", Shape.class, ReadProtocol.ENTRIES);
     private final Neighbours parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final SavedPieces saved;
@@ -45,32 +49,35 @@ public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry>
     }
 
     /** For a read that needs no rows from the table, as long as pieces cover its cut. That has no positions yet. */
-    public Errand<?, ?> errand(long storageId, Cut open, Selection selection) {
+    public ReadRequest<?, ?> request(long storageId, Cut open, Selection selection, ReadRequest.Remainder remainder) {
         Selection.Sought search = selection.search();
         Shape shape = new Shape(
-                new StageId(open.tableId(), storageId), open.floors().highest(), with(selection, new Terms(List.of())));
-        Terms terms = new Terms(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
-        return new Errand<>(this, open, shape, terms, false);
+                new StageId(open.tableId(), storageId),
+                open.floors().highest(),
+                with(selection, new ReadParameters(List.of())));
+        ReadParameters parameters =
+                new ReadParameters(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
+        return new ReadRequest<>(this, open, shape, parameters, false, remainder);
     }
 
-    private static Selection with(Selection selection, Terms terms) {
+    private static Selection with(Selection selection, ReadParameters parameters) {
         Selection.Sought search = selection.search();
         return new Selection(
                 selection.columns(),
-                terms.filters(),
-                terms.rowFilters(),
+                parameters.filters(),
+                parameters.rowFilters(),
                 selection.expiry(),
-                search == null ? null : new Selection.Sought(terms.text(), search.rollup(), search.ranking()),
+                search == null ? null : new Selection.Sought(parameters.text(), search.rollup(), search.ranking()),
                 selection.totals());
     }
 
     @Override
-    public GroupMethod<Order<Shape>, TripProtocol.Stop<Manifest.Entry>, TripProtocol.Answer> method() {
+    public GroupMethod<Request<Shape>, Task<Manifest.Entry>, Response> method() {
         return method;
     }
 
     @Override
-    public @Nullable Basis<Manifest.Entry> basisFor(Errand<Shape, Manifest.Entry> first) {
+    public @Nullable BaseSnapshot<Manifest.Entry> snapshotFor(ReadRequest<Shape, Manifest.Entry> first) {
         Derivation stage = stages.apply(first.shape().stage());
         if (stage == null || !stage.heardLoans().isEmpty()) {
             return null;
@@ -78,40 +85,42 @@ public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry>
         Manifest manifest = stage.state().manifest();
         return manifest.floorMicros() > first.shape().floorMicros()
                 ? null
-                : new Saved(
-                        manifest,
-                        first.shape().selection(),
-                        Owners.of(
-                                parts.cluster().state(), Set.of(), parts.node().nodeId()));
+                : new Saved(manifest, first.shape().selection(), parts);
     }
 
     @Override
-    public @Nullable List<ColumnBatch> read(
-            Order<Shape> order, Terms terms, PositionRanges fresh, List<Manifest.Entry> stored, Deadline deadline) {
-        Shape shape = order.shape();
+    public boolean readsFromFollowers() {
+        // Only the leader has the pieces that are not saved yet.
+        return false;
+    }
+
+    @Override
+    public Result read(
+            Request<Shape> request, ReadParameters parameters, Work<Manifest.Entry> work, Deadline deadline) {
+        Shape shape = request.shape();
         Derivation stage = stages.apply(shape.stage());
         if (stage == null) {
-            return null;
+            return Skipped.DECLINED;
         }
         ReadProtocol.Plan plan = new ReadProtocol.Plan(
                 shape.stage(),
-                order.version(),
+                request.version(),
                 null,
                 shape.floorMicros(),
-                with(shape.selection(), terms),
+                with(shape.selection(), parameters),
                 deadline.remainingMillis());
         try (PieceCursor cursor =
-                new PieceCursor(stage, parts, saved, plan, new ReadProtocol.Share(fresh, stored, 0))) {
+                new PieceCursor(stage, parts, saved, plan, new ReadProtocol.Share(work.hot(), work.splits(), 0))) {
             ReadProtocol.Page page = cursor.begin(ReadProtocol.NO_MORE + 1).first();
-            return page != null
-                            && page.cursor() == ReadProtocol.NO_MORE
-                            && Objects.requireNonNull(page.progress()).left().isEmpty()
-                    ? page.rows()
-                    : null;
+            return page != null && page.cursor() == ReadProtocol.NO_MORE
+                    ? new Rows(
+                            page.rows(), Objects.requireNonNull(page.progress()).left())
+                    : Skipped.DECLINED;
         }
     }
 
-    private record Saved(Manifest manifest, Selection selection, Owners owners) implements Basis<Manifest.Entry> {
+    private record Saved(Manifest manifest, Selection selection, Neighbours parts)
+            implements BaseSnapshot<Manifest.Entry> {
         @Override
         public long[] positions() {
             return manifest.boundary();
@@ -122,22 +131,21 @@ public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry>
             return manifest.version();
         }
 
+        /** Newest first. */
         @Override
-        public boolean hasStandIns() {
-            return false;
+        public List<Manifest.Entry> splitsFor(ReadParameters parameters) {
+            Sieve sieve = new Sieve(with(selection, parameters));
+            return manifest.pieces().reversed().stream()
+                    .filter(piece -> sieve.mayMatch(piece.bounds()))
+                    .toList();
         }
 
-        /** Newest first. A node with more than one thread should search is left to the general path. */
+        /** Null if a node would get more than one thread should search. */
         @Override
-        public @Nullable Map<String, List<Manifest.Entry>> storedFor(Terms terms) {
-            Sieve sieve = new Sieve(with(selection, terms));
-            Map<String, List<Manifest.Entry>> byOwner = new HashMap<>();
-            for (Manifest.Entry piece : manifest.pieces().reversed()) {
-                if (sieve.mayMatch(piece.bounds())) {
-                    byOwner.computeIfAbsent(owners.of(piece), _ -> new ArrayList<>())
-                            .add(piece);
-                }
-            }
+        public @Nullable Map<String, List<Manifest.Entry>> assign(List<Manifest.Entry> splits, Set<String> avoided) {
+            Owners owners =
+                    Owners.of(parts.cluster().state(), avoided, parts.node().nodeId());
+            Map<String, List<Manifest.Entry>> byOwner = splits.stream().collect(Collectors.groupingBy(owners::of));
             for (List<Manifest.Entry> pieces : byOwner.values()) {
                 if (Shares.countFor(selection, pieces) > 1) {
                     return null;

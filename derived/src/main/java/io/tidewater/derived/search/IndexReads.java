@@ -15,12 +15,12 @@ import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.plan.Read;
 import java.util.List;
@@ -37,24 +37,28 @@ public final class IndexReads implements Searches {
 
     private final Engine engine;
     private final PieceReader pieces;
-    private final PieceRoute route;
+    private final PieceRoute batched;
     private final RawRows raw;
 
-    public IndexReads(Engine engine, PieceReader pieces, PieceRoute route, RawRows raw) {
-        this.route = route;
+    public IndexReads(Engine engine, PieceReader pieces, PieceRoute batched, RawRows raw) {
+        this.batched = batched;
         this.engine = engine;
         this.pieces = pieces;
         this.raw = raw;
     }
 
     @Override
-    public @Nullable Errand<?, ?> errand(Read read) {
+    public @Nullable ReadRequest<?, ?> batchRequest(Read read) {
         Selection selection = selectionOf(read);
         boolean needsEngine = read.summary() != null
                 && Objects.requireNonNull(selection.search()).rollup() == null;
         return needsEngine || OldRows.mayBeWanted(read.table(), read.cut(), read.filters(), 0)
                 ? null
-                : route.errand(IndexKind.storageId(read.index()), read.cut(), selection);
+                : batched.request(
+                        IndexKind.storageId(read.index()),
+                        read.cut(),
+                        selection,
+                        (cut, ranges, deadline) -> rest(read, read.summary(), cut, ranges, deadline));
     }
 
     private static Selection selectionOf(Read read) {
@@ -80,10 +84,7 @@ public final class IndexReads implements Searches {
             Supplier<BatchStream> found = () -> raw.compute(test(read, null), read.cut(), only, deadline);
             return summary == null ? found.get() : summarize(summary, hitColumns, found, deadline);
         }
-        PieceReader.Rest tested = uncovered -> {
-            Supplier<BatchStream> rest = rest(read, uncovered, deadline);
-            return rest == null ? null : rest.get();
-        };
+        PieceReader.Rest tested = uncovered -> rest(read, null, read.cut(), uncovered, deadline);
         long storageId = IndexKind.storageId(read.index());
         PieceReader.Request hits = new PieceReader.Request(storageId, read.cut(), selection, hitColumns, tested);
         if (summary == null) {
@@ -92,10 +93,7 @@ public final class IndexReads implements Searches {
         if (sought.rollup() == null) {
             return summarize(summary, hitColumns, () -> pieces.read(hits, deadline), deadline);
         }
-        PieceReader.Rest summed = uncovered -> {
-            Supplier<BatchStream> rest = rest(read, uncovered, deadline);
-            return rest == null ? null : summarize(summary, hitColumns, rest, deadline);
-        };
+        PieceReader.Rest summed = uncovered -> rest(read, summary, read.cut(), uncovered, deadline);
         List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
         return pieces.read(new PieceReader.Request(storageId, read.cut(), selection, columns, summed), deadline);
     }
@@ -107,19 +105,21 @@ public final class IndexReads implements Searches {
         return engine.run(new Statement(statement.sql(), statement.parameters(), inputs), deadline);
     }
 
-    /** The hits that pieces do not give, or null if there can be none. */
-    private @Nullable Supplier<BatchStream> rest(Read read, PositionRanges uncovered, Deadline deadline) {
-        Cut cut = read.cut();
+    /** The hits that pieces do not give, or their summary. Null if there can be none. */
+    private @Nullable BatchStream rest(
+            Read read, ScanRequest.@Nullable Fragment summary, Cut cut, PositionRanges uncovered, Deadline deadline) {
         OldRows old = OldRows.of(read.table(), cut, read.filters(), uncovered, 0);
         if (uncovered.isEmpty() && old == null) {
             return null;
         }
-        return () -> new Concatenation(Results.columnsOf(read.columns()))
+        List<ResultColumn> columns = Results.columnsOf(read.columns());
+        Supplier<BatchStream> hits = () -> new Concatenation(columns)
                 .add(() -> uncovered.isEmpty()
                         ? null
                         : raw.computeInTurn(
                                 read.index().id(), MAX_ROWS_WITHOUT_TURN, test(read, null), cut, uncovered, deadline))
                 .add(() -> old == null ? null : raw.compute(test(read, old), cut, old.ranges(), deadline));
+        return summary == null ? hits.get() : summarize(summary, columns, hits, deadline);
     }
 
     private static RawRows.Work test(Read read, @Nullable OldRows old) {

@@ -13,10 +13,10 @@ import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.ViewPlan;
@@ -29,11 +29,11 @@ public final class ViewReads implements Views {
     private static final long MAX_ROWS_WITHOUT_TURN = 1_000_000;
 
     private final PieceReader pieces;
-    private final PieceRoute route;
+    private final PieceRoute batched;
     private final RawRows raw;
 
-    public ViewReads(PieceReader pieces, PieceRoute route, RawRows raw) {
-        this.route = route;
+    public ViewReads(PieceReader pieces, PieceRoute batched, RawRows raw) {
+        this.batched = batched;
         this.pieces = pieces;
         this.raw = raw;
     }
@@ -43,7 +43,7 @@ public final class ViewReads implements Views {
         Cut cut = read.cut();
         long storageId = ViewKind.storageId(read.view());
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
-        PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
+        PieceReader.Rest fromRows = ranges -> fromRows(read, cut, ranges, deadline);
         PositionRanges only = read.only();
         if (only != null) {
             return new Concatenation(columns).add(() -> fromRows.open(only));
@@ -66,7 +66,7 @@ public final class ViewReads implements Views {
     }
 
     @Override
-    public @Nullable Errand<?, ?> errand(Read read) {
+    public @Nullable ReadRequest<?, ?> batchRequest(Read read) {
         long storageId = ViewKind.storageId(read.view());
         if (!(pieces.kindOf(read.table().id(), storageId) instanceof ViewKind kind)) {
             return null;
@@ -76,7 +76,13 @@ public final class ViewReads implements Views {
         boolean needsRows = key == null
                 ? OldRows.mayBeWanted(read.table(), read.cut(), List.of(), 0)
                 : OldRows.mayBeWanted(read.table(), read.cut(), read.rowFilters(), key.widthMicros());
-        return needsRows ? null : route.errand(storageId, read.cut(), selectionOf(read, kind.layout()));
+        return needsRows
+                ? null
+                : batched.request(
+                        storageId,
+                        read.cut(),
+                        selectionOf(read, kind.layout()),
+                        (cut, ranges, deadline) -> fromRows(read, cut, ranges, deadline));
     }
 
     private static Selection selectionOf(Read read, ViewLayout layout) {
@@ -93,7 +99,7 @@ public final class ViewReads implements Views {
                 totals);
     }
 
-    private @Nullable BatchStream fromRows(Read read, PositionRanges ranges, Deadline deadline) {
+    private @Nullable BatchStream fromRows(Read read, Cut cut, PositionRanges ranges, Deadline deadline) {
         if (ranges.isEmpty()) {
             return null;
         }
@@ -103,8 +109,8 @@ public final class ViewReads implements Views {
         boolean isLookup =
                 read.rowFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
         return isLookup
-                ? raw.computeInTurn(read.view().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline)
-                : raw.compute(work, read.cut(), ranges, deadline);
+                ? raw.computeInTurn(read.view().id(), MAX_ROWS_WITHOUT_TURN, work, cut, ranges, deadline)
+                : raw.compute(work, cut, ranges, deadline);
     }
 
     /** Pieces give only the buckets that start at the highest floor or later. These are the kept rows of the others. */

@@ -10,11 +10,11 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.ResumedStream;
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.extension.Views;
@@ -67,7 +67,7 @@ class FirstGroupsTest {
         }
 
         @Override
-        public Errand<?, ?> errand(Read read) {
+        public ReadRequest<?, ?> batchRequest(Read read) {
             return null;
         }
     }

@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
+import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,9 +21,6 @@ final class Errands {
     private static final long FIND_MILLIS = 2_500;
     private static final int MAX_PARKED = MirrorService.MAX_OPEN_READS;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** An owner's twin is asked too once it takes twice as long as is usual, and at least this long. */
-    private static final long LEAST_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Where there are no twins the general path is cheap, and a read takes it after this much more. */
     private static final long LONE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -53,7 +51,9 @@ final class Errands {
     private final Routes routes;
     private final Trickle trickle;
     private final Rate rate = new Rate(System.nanoTime());
-    private long usualNanos;
+
+    /** After this an owner's twin is asked too. */
+    private final HedgeDelay hedgeDelay = new HedgeDelay(FIND_MILLIS);
 
     Errands(Sources sources, EventExecutor loop, Routes routes) {
         this.trickle = new Trickle(() -> sources.cluster().state().members().size(), System.nanoTime());
@@ -149,7 +149,7 @@ final class Errands {
             }
             // Each owner has its own row of hubs, so that no one node carries both questions.
             int side = (first + asked++) % shard.owners.size();
-            long lateNanos = Math.max(LEAST_LATE_NANOS, 2 * usualNanos);
+            long lateNanos = hedgeDelay.nanos();
             if (asked < shard.owners.size()) {
                 timer = loop.schedule(this::askNext, lateNanos, TimeUnit.NANOSECONDS);
             } else if (asked == 1) {
@@ -174,8 +174,7 @@ final class Errands {
                 return;
             }
             if (reply != null && reply.found() != null) {
-                usualNanos +=
-                        (Math.min(System.nanoTime() - beganNanos, 2 * usualNanos + LEAST_LATE_NANOS) - usualNanos) / 16;
+                hedgeDelay.record(System.nanoTime() - beganNanos);
                 shard.prospect = Prospect.NONE;
                 end(reply.found());
                 return;

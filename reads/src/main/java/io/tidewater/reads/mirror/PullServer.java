@@ -13,11 +13,11 @@ import io.tidewater.core.Token;
 import io.tidewater.reads.rows.Extractor;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.scan.cache.Caches;
-import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.stage.PositionProver;
+import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +41,7 @@ final class PullServer {
     private record Division(Topic whole, int shardCount) {}
 
     private final Sources sources;
+    private final PositionProver prover;
     private final EventExecutor loop;
     private final LongAdder sharedAnswers;
 
@@ -55,6 +56,7 @@ final class PullServer {
         this.sharedAnswers = sharedAnswers;
         this.sharedBudget = new Extracts.Budget(sharedBytes(sources.node()));
         this.sources = sources;
+        this.prover = new PositionProver(sources.node().nodeId(), sources.cluster(), sources.logs());
         this.loop = loop;
     }
 
@@ -66,47 +68,38 @@ final class PullServer {
     /** A failure that is not transient means that the mirror cannot go on. */
     CompletableFuture<Rounds.Answer> pull(MirrorProtocol.Pull pull, MirrorProtocol.Part part) {
         long tableId = pull.topic().subject.tableId();
-        CompletableFuture<long[]> proof = part.leader().equals(sources.node().nodeId())
-                ? sources.logs().provePositions(tableId)
-                : sources.logs().provePositionsFor(tableId, part.leader());
-        return proof.thenComposeAsync(
-                proved -> {
-                    requireSameTable(pull);
-                    List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
-                    long[] through = new long[part.partitions().length];
-                    for (int index = 0; index < through.length; index++) {
-                        int partition = part.partitions()[index];
-                        long after = part.after()[index];
-                        long position = partition < proved.length ? proved[partition] : Rounds.NOT_GIVEN;
-                        // An operator's recovery can lose replicated rows, and only the leader knows where an epoch
-                        // ended.
-                        if (position != Rounds.NOT_GIVEN
-                                && after != Position.NONE
-                                && Position.epoch(after) != Position.epoch(position)) {
-                            if (part.leader().equals(sources.node().nodeId()) && after < position) {
-                                ofEarlierEpochs.add(new Token.Mark(tableId, partition, after));
-                            } else {
-                                position = Rounds.NOT_GIVEN;
-                            }
-                        }
-                        through[index] = position == Rounds.NOT_GIVEN ? position : Math.max(position, after);
-                    }
-                    return sources.logs()
-                            .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
-                            .thenApplyAsync(_ -> read(pull, part, through), this::runOnLoop);
-                },
-                this::runOnLoop);
+        return prover.prove(tableId, part.leader()).thenComposeAsync(proof -> pull(pull, part, proof), this::runOnLoop);
     }
 
-    /** It is asked after the positions are known, so no row up to them has a later schema. */
-    private void requireSameTable(MirrorProtocol.Pull pull) {
-        ClusterState state = sources.cluster().state();
-        Subject subject = pull.topic().subject;
-        TablePlacement table = state.tables().get(subject.tableId());
-        if (state.incarnation() != pull.incarnation() || table == null) {
+    private CompletableFuture<Rounds.Answer> pull(
+            MirrorProtocol.Pull pull, MirrorProtocol.Part part, ProvedPositions proof) {
+        requireSameTable(pull, proof);
+        List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
+        long[] through = proof.atLeast(part.partitions(), part.after());
+        for (int index = 0; index < through.length; index++) {
+            int partition = part.partitions()[index];
+            long after = part.after()[index];
+            // An operator's recovery can lose replicated rows, and only the leader knows where an epoch ended.
+            if (through[index] != Rounds.NOT_GIVEN
+                    && after != Position.NONE
+                    && Position.epoch(after) != Position.epoch(proof.byPartition()[partition])) {
+                if (part.leader().equals(sources.node().nodeId()) && after < through[index]) {
+                    ofEarlierEpochs.add(new Token.Mark(pull.topic().subject.tableId(), partition, after));
+                } else {
+                    through[index] = Rounds.NOT_GIVEN;
+                }
+            }
+        }
+        return sources.logs()
+                .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
+                .thenApplyAsync(_ -> read(pull, part, through), this::runOnLoop);
+    }
+
+    private void requireSameTable(MirrorProtocol.Pull pull, ProvedPositions proof) {
+        if (sources.cluster().state().incarnation() != pull.incarnation() || proof.schemaVersion() == 0) {
             throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know the table");
         }
-        if (table.definition().schema().version() > subject.schemaVersion()) {
+        if (proof.schemaVersion() > pull.topic().subject.schemaVersion()) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
     }

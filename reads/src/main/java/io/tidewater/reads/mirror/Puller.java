@@ -3,6 +3,7 @@ package io.tidewater.reads.mirror;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
 import java.util.List;
@@ -14,10 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the rounds of all of a node's mirrors, and carries their questions, directly or through hubs. The mirrors' thread owns it. */
 final class Puller {
-    private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
-    private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     /** Beyond this, a busy mirror's packets to all nodes would cost more than a hop through a hub does. */
     private static final int MAX_DIRECT_NODES_IF_BUSY = 8;
 
@@ -50,7 +47,7 @@ final class Puller {
     private final LongAdder rounds;
     private final LongAdder followerAsks;
     private final LongAdder reroutes;
-    private long usualNanos;
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
     private volatile long heardNanos = System.nanoTime();
 
     Puller(Sources sources, EventExecutor loop, Routes routes) {
@@ -91,7 +88,7 @@ final class Puller {
 
     /** Others are asked once an answer takes this long. It follows the median leader, since among hundreds one is always slow. */
     long lateNanos() {
-        return Math.clamp(2 * usualNanos, MIN_LATE_NANOS, MAX_LATE_NANOS);
+        return hedgeDelay.nanos();
     }
 
     /** When another node last answered a question. */
@@ -101,7 +98,7 @@ final class Puller {
 
     /** Half of a round's partitions were proved in this time. */
     void noteUsual(long nanos) {
-        usualNanos += (Math.min(nanos, 2 * lateNanos()) - usualNanos) / 8;
+        hedgeDelay.record(nanos);
     }
 
     /** Rounds start together, so that their questions to one node share a packet. */

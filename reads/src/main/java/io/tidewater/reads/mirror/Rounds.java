@@ -1,6 +1,8 @@
 package io.tidewater.reads.mirror;
 
 import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.PartitionsByLeader;
+import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,10 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rounds {
     /** A position that the node could not give. */
-    static final long NOT_GIVEN = -1;
+    static final long NOT_GIVEN = ProvedPositions.UNPROVED;
 
     private static final int FEW_LEADERS = 8;
 
@@ -60,8 +59,7 @@ final class Rounds {
     /** Those that have left this round's question open, and so wait for the next poll. */
     private final Set<Source> resting = new HashSet<>();
 
-    private @Nullable List<Assignment> assignments;
-    private Map<String, int[]> byLeader = Map.of();
+    private final PartitionsByLeader leaders = new PartitionsByLeader();
     private long round;
     private long beganNanos;
     private int polls;
@@ -117,7 +115,7 @@ final class Rounds {
 
     /** The questions to send now. Followers are asked too once their leader, or the round, is later than this. */
     List<Ask> due(List<Assignment> current, long nowNanos, long lateNanos) {
-        arrange(current);
+        Map<String, int[]> byLeader = leaders.of(current);
         long awaited = byLeader.values().stream()
                 .filter(led -> Arrays.stream(led).anyMatch(open::get))
                 .count();
@@ -207,20 +205,6 @@ final class Rounds {
                 .filter(node -> !node.equals(assignment.leader()))
                 .toList();
         return others.isEmpty() ? assignment.leader() : others.get(Math.floorMod(polls / 2, others.size()));
-    }
-
-    @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.
-    private void arrange(List<Assignment> current) {
-        if (current != assignments) {
-            assignments = current;
-            byLeader = new TreeMap<>();
-            IntStream.range(0, current.size())
-                    .boxed()
-                    .collect(Collectors.groupingBy(
-                            partition -> current.get(partition).leader()))
-                    .forEach((leader, led) -> byLeader.put(
-                            leader, led.stream().mapToInt(Integer::intValue).toArray()));
-        }
     }
 
     private static int[] only(int[] partitions, IntPredicate wanted) {

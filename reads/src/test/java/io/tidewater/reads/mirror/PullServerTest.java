@@ -15,6 +15,7 @@ import io.tidewater.spi.node.NodeContext;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -29,9 +30,10 @@ class PullServerTest {
                 CompletableFuture.runAsync(work, super::execute).join();
             }
         };
-        CompletableFuture<Boolean> wasOnLoop = new CompletableFuture<>();
+        AtomicBoolean wasOnLoop = new AtomicBoolean();
+        // The proof reads the state first, on any thread, and the pull last.
         Cluster cluster = answering(Cluster.class, () -> {
-            wasOnLoop.complete(loop.inEventLoop());
+            wasOnLoop.set(loop.inEventLoop());
             return ClusterState.UNKNOWN;
         });
         PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
@@ -44,7 +46,7 @@ class PullServerTest {
                                     new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS),
                                     new MirrorProtocol.Part("n1", new int[1], new long[1])))
                     .isCompletedExceptionally();
-            assertThat(wasOnLoop).isCompletedWithValue(true);
+            assertThat(wasOnLoop).isTrue();
         } finally {
             loop.shutdownGracefully();
         }

@@ -3,6 +3,7 @@ package io.tidewater.scan.coordinator;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.task.RetryBackoff;
 import io.tidewater.scan.task.Tiling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,6 @@ public final class Course {
     /** Longer than a failover takes. */
     private static final long MAX_STALL_MILLIS = 10_000;
 
-    private static final long MAX_PAUSE_MILLIS = 200;
     /** The leader and another replica. */
     private static final int WINDOW_ATTEMPTS = 2;
 
@@ -55,11 +55,6 @@ public final class Course {
         this.tiling = new Tiling(wanted);
         this.hotFirst = hotFirst;
         this.deadlineMillis = deadlineMillis;
-    }
-
-    /** No pause comes before the first retry, which usually just needs another node or a newer version. */
-    static long pauseMillis(int retries) {
-        return retries <= 0 ? 0 : Math.min(MAX_PAUSE_MILLIS, 2L << Math.min(retries, 8));
     }
 
     public PositionRanges unread() {
@@ -97,7 +92,7 @@ public final class Course {
             tiling.checkWhole();
         }
         int attempt = rounds++;
-        return new ReadRound(attempt, attempt >= 2 && setback == null, pauseMillis(attempt - 1));
+        return new ReadRound(attempt, attempt >= 2 && setback == null, RetryBackoff.pauseMillis(attempt - 1));
     }
 
     /** Starts the round that {@link #next} asked for. It throws if that is to no purpose. */

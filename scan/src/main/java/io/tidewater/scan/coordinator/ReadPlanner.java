@@ -2,13 +2,13 @@ package io.tidewater.scan.coordinator;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ReplicaSelector;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.spi.cluster.Assignment;
@@ -17,22 +17,16 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tier and which node reads what. It does no I/O and reads no clock. */
 final class ReadPlanner {
-    /** Only a leader has the index and copies of a long backlog. A follower would read all of it, and become slow itself. */
-    private static final long MAX_HEDGED_HOT_ROWS = 10_000_000;
-
     private static final int MAX_NODES_FOR_A_TASK = 3;
 
     private static final long MAX_TASK_BYTES = 1L << 30;
@@ -90,53 +84,9 @@ final class ReadPlanner {
         return new Split(cold, hot, cold.equals(durable) ? null : cold);
     }
 
-    /**
-     * Gives each range to its leader, and on later attempts to each of its other replicas in turn. A range with no running
-     * replica is left out.
-     */
-    static Map<String, PositionRanges> assignHot(
-            PositionRanges hot, List<Assignment> assignments, Map<String, Member> members, int attempt) {
-        Map<String, PositionRanges.Builder> builders = new HashMap<>();
-        for (int range = 0; range < hot.size(); range++) {
-            String node = replicaFor(assignments.get(hot.partition(range)), members, attempt);
-            if (node != null) {
-                builders.computeIfAbsent(node, _ -> new PositionRanges.Builder())
-                        .add(hot.partition(range), hot.after(range), hot.through(range));
-            }
-        }
-        Map<String, PositionRanges> byNode = new TreeMap<>();
-        builders.forEach((node, builder) -> byNode.put(node, builder.build()));
-        return byNode;
-    }
-
-    /** The members without those that are late, unless the hot ranges are too long for a follower. */
-    static Map<String, Member> inTime(Map<String, Member> members, Set<String> late, PositionRanges hot) {
-        if (late.isEmpty() || rowsAtLeast(hot) > MAX_HEDGED_HOT_ROWS) {
-            return members;
-        }
-        Map<String, Member> inTime = new HashMap<>(members);
-        inTime.keySet().removeAll(late);
-        return inTime;
-    }
-
-    private static @Nullable String replicaFor(Assignment assignment, Map<String, Member> members, int attempt) {
-        if (attempt == 0 && isRunning(members.get(assignment.leader()))) {
-            return assignment.leader();
-        }
-        List<String> running = runningReplicas(assignment, members).toList();
-        return running.isEmpty() ? null : running.get(attempt % running.size());
-    }
-
-    private static Stream<String> runningReplicas(Assignment assignment, Map<String, Member> members) {
-        return Stream.of(List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
-                .flatMap(List::stream)
-                .distinct()
-                .filter(node -> isRunning(members.get(node)));
-    }
-
     static Stream<String> runningReaders(Map<String, Member> members) {
         return members.values().stream()
-                .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
+                .filter(member -> member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
                 .map(Member::id);
     }
 
@@ -148,7 +98,7 @@ final class ReadPlanner {
 
     /** Whether it is small enough to be run twice at once. */
     static boolean mayHedge(Task task) {
-        return rowsAtLeast(task.hot()) <= MAX_HEDGED_HOT_ROWS;
+        return ReplicaSelector.suitsFollowers(task.hot());
     }
 
     /** A few running nodes that can run a node's task, with that one first. Hot ranges that they lack are left to the next round. */
@@ -156,17 +106,10 @@ final class ReadPlanner {
         Stream<String> able = task.hot().isEmpty()
                 ? runningReaders(members)
                         .sorted(Rendezvous.orderFor(task.files().getFirst().key()))
-                : runningReplicas(assignments.get(task.hot().partition(0)), members);
+                : ReplicaSelector.runningReplicas(assignments.get(task.hot().partition(0)), members);
         return able.sorted(Comparator.comparing(node -> !node.equals(own)))
                 .limit(MAX_NODES_FOR_A_TASK)
                 .toList();
-    }
-
-    /** Of a range that spans epochs, only the last is counted. */
-    private static long rowsAtLeast(PositionRanges ranges) {
-        return IntStream.range(0, ranges.size())
-                .mapToLong(at -> Math.min(ranges.through(at) - ranges.after(at), Position.index(ranges.through(at))))
-                .sum();
     }
 
     /** Whether reading all these files is so quick that a reader which wants only the first rows can wait for the last. */
@@ -186,7 +129,7 @@ final class ReadPlanner {
         return parts.stream().collect(Collectors.groupingBy(part -> {
             String writer = part.file().writer();
             boolean byWriter = part.file().level() == 0
-                    ? isRunning(members.get(writer)) && !failed.contains(writer)
+                    ? ReplicaSelector.isRunning(members.get(writer)) && !failed.contains(writer)
                     : readers.contains(writer);
             return byWriter
                     ? writer
@@ -225,9 +168,5 @@ final class ReadPlanner {
                         .anyMatch(filter -> filter.fieldId() == time.fieldId()
                                 && CutExpiry.startsAt(
                                         filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
-    }
-
-    static boolean isRunning(@Nullable Member member) {
-        return member != null && member.state().isRunning();
     }
 }

@@ -8,6 +8,8 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.Delivery;
 import io.tidewater.scan.engine.Holdback;
 import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ReplicaSelector;
+import io.tidewater.scan.task.RetryBackoff;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;
 import io.tidewater.spi.cluster.Cluster;
@@ -211,8 +213,7 @@ final class Scan {
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
         ClusterState state = tools.cluster().state();
         Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
-        return ReadPlanner.assignHot(
-                hot, state.table(table.id()).assignments(), ReadPlanner.inTime(state.members(), late, hot), attempt);
+        return ReplicaSelector.assign(hot, state.table(table.id()).assignments(), state.members(), late, attempt);
     }
 
     private LateNodes lateNodes() {
@@ -230,7 +231,7 @@ final class Scan {
                     throw Objects.requireNonNull(fileFailure.get());
                 }
                 result.countReplan();
-                pause(Course.pauseMillis(2 * attempt - 2));
+                pause(RetryBackoff.pauseMillis(2 * attempt - 2));
             }
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);

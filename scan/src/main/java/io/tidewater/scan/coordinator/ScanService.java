@@ -56,7 +56,7 @@ public final class ScanService implements Scans, AutoCloseable {
 
     private void abandonSilentNodes(ClusterState state) {
         state.members().values().stream()
-                .filter(member -> !ReadPlanner.isRunning(member)
+                .filter(member -> !member.state().isRunning()
                         && !member.id().equals(tools.node().nodeId()))
                 .forEach(member -> {
                     worker.abandon(member.id());

@@ -18,6 +18,11 @@ public final class Tiling {
         return unread;
     }
 
+    /** Adds ranges that have not been wanted before, for a reader that learns its cut in parts. */
+    public synchronized void expect(PositionRanges ranges) {
+        unread = unread.plus(ranges);
+    }
+
     /** Records ranges whose rows have all been read. */
     public synchronized void cover(PositionRanges ranges) {
         PositionRanges surplus = ranges.minus(unread);

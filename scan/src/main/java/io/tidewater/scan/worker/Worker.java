@@ -5,7 +5,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -40,7 +39,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
 public final class Worker implements AutoCloseable {
@@ -114,11 +112,11 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Runs a task on the caller's thread. It gives null if that takes more than a page, or rows that this node lacks.
+     * Runs a task on the caller's thread. It gives the first page, and stops there even if that is not the last.
      *
      * @param fetches whether it waits for files that are not cached
      */
-    public @Nullable List<ColumnBatch> readAtOnce(
+    public Page readFirstPage(
             Job job, PositionRanges hot, List<ScanProtocol.StoredFile> files, boolean fetches, Deadline deadline) {
         tasks.increment();
         Exchange exchange = new Exchange("", deadline);
@@ -135,8 +133,7 @@ public final class Worker implements AutoCloseable {
         } catch (CompletionException e) {
             throw TidewaterException.from(e);
         }
-        Page page = first.resultNow();
-        return page.end() != null && page.end().covered().equals(hot) ? page.batches() : null;
+        return first.resultNow();
     }
 
     /** Stops the tasks of a coordinator that has gone. */

@@ -4,6 +4,7 @@ import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.scan.task.ReplicaSelector;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class PlannedScan {
     }
 
     public static Map<String, PositionRanges> assignHot(PositionRanges hot, ClusterState state, int attempt) {
-        return ReadPlanner.assignHot(hot, state.table(TABLE).assignments(), state.members(), attempt);
+        return ReplicaSelector.assign(hot, state.table(TABLE).assignments(), state.members(), Set.of(), attempt);
     }
 
     /** The files of each task. */

@@ -5,8 +5,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
@@ -50,7 +50,7 @@ public interface Searches {
     /** The rows within the cut that match, each once, as the columns in order. */
     BatchStream matches(Read read, Deadline deadline);
 
-    /** The same as a trip's errand, or null if no trip can carry it. The read's cut has no positions yet. */
+    /** The same read for a batch, or null if it does not suit one. The read's cut has no positions yet. */
     @Nullable
-    Errand<?, ?> errand(Read read);
+    ReadRequest<?, ?> batchRequest(Read read);
 }

@@ -4,8 +4,8 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -48,7 +48,7 @@ public interface Views {
     /** Partial rows, as {@link ViewPlan#partialColumns} in order, that count each row within the cut exactly once. */
     BatchStream partials(Read read, Deadline deadline);
 
-    /** The same as a trip's errand, or null if no trip can carry it. The read's cut has no positions yet. */
+    /** The same read for a batch, or null if it does not suit one. The read's cut has no positions yet. */
     @Nullable
-    Errand<?, ?> errand(Read read);
+    ReadRequest<?, ?> batchRequest(Read read);
 }

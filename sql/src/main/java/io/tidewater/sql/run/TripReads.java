@@ -1,17 +1,16 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
-import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.scan.coordinator.ScanRoute;
-import io.tidewater.scan.trip.Errand;
-import io.tidewater.scan.trip.Fetched;
-import io.tidewater.scan.trip.Trips;
+import io.tidewater.scan.batch.BatchScheduler;
+import io.tidewater.scan.batch.ReadRequest;
+import io.tidewater.scan.batch.ReadResult;
+import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
@@ -41,13 +40,14 @@ public final class TripReads implements ShortReads {
     private final QueryLog log;
     private final ReadyPlans plans;
     private final Readers readers;
-    private final ScanRoute scans;
-    private final Trips trips;
+    private final ScanSource scans;
+    private final BatchScheduler trips;
     private final LongAdder answered;
     private final LongAdder wasted;
     private final LongAdder refusals;
 
-    public TripReads(Metrics metrics, Coordinator coordinator, Readers readers, ScanRoute scans, Trips trips) {
+    public TripReads(
+            Metrics metrics, Coordinator coordinator, Readers readers, ScanSource scans, BatchScheduler trips) {
         this.log = coordinator.log();
         this.plans = coordinator.readyPlans();
         this.readers = readers;
@@ -61,7 +61,7 @@ public final class TripReads implements ShortReads {
 
     @Override
     public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
-        if (!request.readsFreshly() || request.timeoutMillis() < Trips.LEAST_MILLIS) {
+        if (!request.readsFreshly() || request.timeoutMillis() < BatchScheduler.LEAST_TIMEOUT_MILLIS) {
             return DECLINED;
         }
         ReadyPlan ready = plans.find(request.sql());
@@ -86,11 +86,11 @@ public final class TripReads implements ShortReads {
         long beganNanos = System.nanoTime();
         Pruning pruning = Pruning.inJava(arguments);
         Steps steps = Steps.of(ready.steps, arguments, pruning::exactFilters).orElse(null);
-        Errand<?, ?> errand = steps == null ? null : errandOf(ready, pruning, new Requests(arguments));
+        ReadRequest<?, ?> errand = steps == null ? null : errandOf(ready, pruning, new Requests(arguments));
         if (steps == null || errand == null) {
             return DECLINED;
         }
-        CompletableFuture<Optional<Fetched>> sent = trips.send(errand, Deadline.afterMillis(request.timeoutMillis()));
+        CompletableFuture<Optional<ReadResult>> sent = trips.submit(errand, request.timeoutMillis());
         sent.exceptionally(_ -> {
             refusals.increment();
             return Optional.empty();
@@ -117,7 +117,7 @@ public final class TripReads implements ShortReads {
         });
     }
 
-    private @Nullable Errand<?, ?> errandOf(ReadyPlan ready, Pruning pruning, Requests requests) {
+    private @Nullable ReadRequest<?, ?> errandOf(ReadyPlan ready, Pruning pruning, Requests requests) {
         TableDefinition table = ready.table;
         Floors floors = readers.catalog().knownFloors(table);
         Pruning.Result pruned = pruning.filters(ready.read().conditions());
@@ -126,19 +126,19 @@ public final class TripReads implements ShortReads {
         }
         Cut open = new Cut(table.id(), NO_POSITIONS, table.schema().version(), floors);
         return switch (ready.read()) {
-            case Read.Scan scan -> scans.errand(table, requests.scan(scan, pruned, Map.of(), open, null));
-            case Read.View view -> readers.views().errand(requests.view(view, pruned, open, null));
+            case Read.Scan scan -> scans.request(table, requests.scan(scan, pruned, Map.of(), open, null));
+            case Read.View view -> readers.views().batchRequest(requests.view(view, pruned, open, null));
             case Read.Search search ->
                 requests.search(search, pruned, open, null)
                         .filter(_ -> requests.seeksText(search))
-                        .map(readers.searches()::errand)
+                        .map(readers.searches()::batchRequest)
                         .orElse(null);
             case Read.Internal _ -> null;
         };
     }
 
     /** Only a leader can wait for a token that is not yet replicated, or tell whether one of an earlier epoch survived. */
-    private static @Nullable QueryPage finish(ReadyPlan ready, Steps steps, Fetched fetched, List<Token> after) {
+    private static @Nullable QueryPage finish(ReadyPlan ready, Steps steps, ReadResult fetched, List<Token> after) {
         List<ColumnBatch> result = fetched.cut().cuts().getFirst().provesAll(after)
                 ? DirectStream.finish(steps, ready.inputTypes, fetched.rows())
                 : null;

@@ -1,4 +1,4 @@
-package io.tidewater.scan.trip;
+package io.tidewater.scan.batch;
 
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
@@ -9,8 +9,8 @@ import java.util.List;
  * @param rowFilters for a view, what its filters imply for the table's own rows
  * @param text for a search, what is sought
  */
-public record Terms(List<ColumnFilter> filters, List<ColumnFilter> rowFilters, String text) {
-    public Terms(List<ColumnFilter> filters) {
+public record ReadParameters(List<ColumnFilter> filters, List<ColumnFilter> rowFilters, String text) {
+    public ReadParameters(List<ColumnFilter> filters) {
         this(filters, List.of(), "");
     }
 }

@@ -4,21 +4,30 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.wire.Codec;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.batch.BatchProtocol;
+import io.tidewater.scan.batch.BatchProtocol.Request;
+import io.tidewater.scan.batch.BatchProtocol.Response;
+import io.tidewater.scan.batch.BatchProtocol.Result;
+import io.tidewater.scan.batch.BatchProtocol.Rows;
+import io.tidewater.scan.batch.BatchProtocol.Skipped;
+import io.tidewater.scan.batch.BatchProtocol.Task;
+import io.tidewater.scan.batch.BatchProtocol.Work;
+import io.tidewater.scan.batch.ReadParameters;
+import io.tidewater.scan.batch.ReadRequest;
+import io.tidewater.scan.batch.ReadSource;
+import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.RollupQuestion;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
-import io.tidewater.scan.trip.Errand;
-import io.tidewater.scan.trip.Route;
-import io.tidewater.scan.trip.Terms;
-import io.tidewater.scan.trip.TripProtocol;
-import io.tidewater.scan.trip.TripProtocol.Order;
 import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
@@ -31,8 +40,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Takes lookups and small rollups on trips. Their basis is a catalog version, or the last answer to the same rollup. */
-public final class ScanRoute implements Route<Job, StoredFile> {
+/** Lets lookups and small rollups of a table run in batches. Their base snapshot is a catalog version, or the last answer to the same rollup. */
+public final class ScanSource implements ReadSource<Job, DataFile> {
     private static final int MAX_FILES = 4_096;
     private static final int MAX_FILES_OF_NODE = 256;
 
@@ -41,15 +50,23 @@ public final class ScanRoute implements Route<Job, StoredFile> {
 
     private static final long PIN_MILLIS = 1_000;
 
-    private final GroupMethod<Order<Job>, TripProtocol.Stop<StoredFile>, TripProtocol.Answer> method =
-            TripProtocol.method(403, "scan.trip", Job.class, ScanProtocol.FILES);
+    /** A file's level, writer and bounds only decide who reads it, so they are not sent. */
+    private static final Codec<List<DataFile>> FILES = Codecs.listOf(Codecs.of(
+            (file, out) -> {
+                Codecs.TEXT.encode(file.key(), out);
+                out.writeLong(file.sizeBytes()).writeLong(file.rowCount());
+            },
+            in -> new DataFile(Codecs.TEXT.decode(in), in.readLong(), in.readLong(), 0, "", List.of())));
+
+    private final GroupMethod<Request<Job>, Task<DataFile>, Response> method =
+            BatchProtocol.method(403, "scan.batch", Job.class, FILES);
     private final String self;
     private final Cluster cluster;
     private final Catalog catalog;
     private final RepeatedRollups rollups;
     private final Worker worker;
 
-    public ScanRoute(String self, Cluster cluster, Catalog catalog, RepeatedRollups rollups, Worker worker) {
+    public ScanSource(String self, Cluster cluster, Catalog catalog, RepeatedRollups rollups, Worker worker) {
         this.self = self;
         this.cluster = cluster;
         this.catalog = catalog;
@@ -58,11 +75,19 @@ public final class ScanRoute implements Route<Job, StoredFile> {
     }
 
     /** Null unless Java can do all that the request asks. Its cut has no positions yet. */
-    public @Nullable Errand<Job, StoredFile> errand(TableDefinition table, ScanRequest request) {
+    public @Nullable ReadRequest<Job, DataFile> request(TableDefinition table, ScanRequest request) {
         Job job = Job.inJava(table, request);
+        ReadRequest.Remainder remainder = (cut, ranges, deadline) -> rollups.scan(
+                new ScanRequest(cut, ranges, request.columns(), request.filters(), request.fragment()), deadline);
         return job == null
                 ? null
-                : new Errand<>(this, request.cut(), job.with(List.of()), new Terms(job.filters()), isRepeatable(job));
+                : new ReadRequest<>(
+                        this,
+                        request.cut(),
+                        job.with(List.of()),
+                        new ReadParameters(job.filters()),
+                        isRepeatable(job),
+                        remainder);
     }
 
     private static boolean isRepeatable(Job job) {
@@ -75,13 +100,13 @@ public final class ScanRoute implements Route<Job, StoredFile> {
     }
 
     @Override
-    public GroupMethod<Order<Job>, TripProtocol.Stop<StoredFile>, TripProtocol.Answer> method() {
+    public GroupMethod<Request<Job>, Task<DataFile>, Response> method() {
         return method;
     }
 
     @Override
-    public @Nullable Basis<StoredFile> basisFor(Errand<Job, StoredFile> first) {
-        Job job = first.shape().with(first.terms().filters());
+    public @Nullable BaseSnapshot<DataFile> snapshotFor(ReadRequest<Job, DataFile> first) {
+        Job job = first.shape().with(first.parameters().filters());
         RollupQuestion question =
                 isRepeatable(job) ? RollupQuestion.of(job, Objects.requireNonNull(job.rollup())) : null;
         RollupQuestion.Answer earlier = question == null ? null : rollups.earlier(question);
@@ -100,19 +125,29 @@ public final class ScanRoute implements Route<Job, StoredFile> {
     }
 
     @Override
-    public @Nullable List<ColumnBatch> read(
-            Order<Job> order, Terms terms, PositionRanges fresh, List<StoredFile> stored, Deadline deadline) {
-        return worker.readAtOnce(order.shape().with(terms.filters()), fresh, stored, order.fetches(), deadline);
+    public boolean readsFromFollowers() {
+        return true;
     }
 
-    private final class Files implements Basis<StoredFile> {
+    @Override
+    public Result read(Request<Job> request, ReadParameters parameters, Work<DataFile> work, Deadline deadline) {
+        List<StoredFile> files = new ArrayList<>(work.splits().size());
+        work.splits().forEach(file -> files.add(new StoredFile(file.key(), file.sizeBytes(), file.rowCount())));
+        ScanProtocol.Page page = worker.readFirstPage(
+                request.shape().with(parameters.filters()), work.hot(), files, request.fetches(), deadline);
+        if (page.end() == null) {
+            return page.fetching() ? Skipped.DEFERRED : Skipped.DECLINED;
+        }
+        PositionRanges covered = page.end().covered();
+        return new Rows(
+                page.batches(),
+                covered.equals(work.hot()) ? PositionRanges.EMPTY : work.hot().minus(covered));
+    }
+
+    private final class Files implements BaseSnapshot<DataFile> {
         private final TableVersion version;
         private final boolean isLookup;
         private final @Nullable RollupQuestion question;
-
-        // Reads that share a trip mostly want the same files.
-        private List<DataFile> lastFiles = List.of();
-        private @Nullable Map<String, List<StoredFile>> lastAssigned = Map.of();
 
         Files(TableVersion version, boolean isLookup, @Nullable RollupQuestion question) {
             this.version = version;
@@ -131,27 +166,15 @@ public final class ScanRoute implements Route<Job, StoredFile> {
         }
 
         @Override
-        public boolean hasStandIns() {
-            return true;
+        public @Nullable List<DataFile> splitsFor(ReadParameters parameters) {
+            return version.filesAtHand(parameters.filters(), MAX_FILES);
         }
 
         @Override
-        public @Nullable Map<String, List<StoredFile>> storedFor(Terms terms) {
-            List<DataFile> files = version.filesAtHand(terms.filters(), MAX_FILES);
-            if (files == null) {
-                return null;
-            }
-            if (!files.equals(lastFiles)) {
-                lastFiles = files;
-                lastAssigned = assign(files);
-            }
-            return lastAssigned;
-        }
-
-        private @Nullable Map<String, List<StoredFile>> assign(List<DataFile> files) {
-            Map<String, List<StoredFile>> assigned = new HashMap<>();
+        public @Nullable Map<String, List<DataFile>> assign(List<DataFile> files, Set<String> avoided) {
+            Map<String, List<DataFile>> assigned = new HashMap<>();
             List<FilePart> whole = files.stream().map(FilePart::whole).toList();
-            for (var share : ReadPlanner.assignFiles(whole, cluster.state().members(), Set.of(), self)
+            for (var share : ReadPlanner.assignFiles(whole, cluster.state().members(), avoided, self)
                     .entrySet()) {
                 List<FilePart> parts = share.getValue();
                 if (parts.size() > MAX_FILES_OF_NODE
@@ -159,8 +182,7 @@ public final class ScanRoute implements Route<Job, StoredFile> {
                                 && parts.stream().mapToLong(FilePart::bytes).sum() > MAX_BYTES_OF_NODE)) {
                     return null;
                 }
-                assigned.put(
-                        share.getKey(), parts.stream().map(FilePart::toStored).toList());
+                assigned.put(share.getKey(), parts.stream().map(FilePart::file).toList());
             }
             return assigned;
         }
@@ -176,7 +198,7 @@ public final class ScanRoute implements Route<Job, StoredFile> {
         }
     }
 
-    private final class EarlierAnswer implements Basis<StoredFile> {
+    private final class EarlierAnswer implements BaseSnapshot<DataFile> {
         private final RollupQuestion question;
         private final RollupQuestion.Answer earlier;
         private final long[] positions;
@@ -199,12 +221,12 @@ public final class ScanRoute implements Route<Job, StoredFile> {
         }
 
         @Override
-        public boolean hasStandIns() {
-            return true;
+        public List<DataFile> splitsFor(ReadParameters parameters) {
+            return List.of();
         }
 
         @Override
-        public Map<String, List<StoredFile>> storedFor(Terms terms) {
+        public Map<String, List<DataFile>> assign(List<DataFile> files, Set<String> avoided) {
             return Map.of();
         }
 

@@ -1,4 +1,4 @@
-package io.tidewater.scan.trip;
+package io.tidewater.scan.batch;
 
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -9,4 +9,4 @@ import java.util.List;
  *
  * @param lastNode the one whose answer came last
  */
-public record Fetched(Token cut, List<ColumnBatch> rows, String lastNode) {}
+public record ReadResult(Token cut, List<ColumnBatch> rows, String lastNode) {}

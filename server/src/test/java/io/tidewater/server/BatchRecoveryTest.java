@@ -1,0 +1,131 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Trouble must not take reads out of their batch. The parentheses keep mirrors from taking the statements. */
+class BatchRecoveryTest {
+    private static final String LOOKUP = "(SELECT count(*), sum(wh) FROM t WHERE id = $1)";
+    private static final String VIEW = "(SELECT n, wh FROM v WHERE id = $1)";
+    private static final String SEARCH = "(SELECT count(*), sum(wh) FROM t WHERE matches(note, 'word') AND id = $1)";
+    private static final int KEYS = 40;
+
+    /** The hot tiers that give their rows to scans alone, numbered as they are made. */
+    private final Set<Integer> emptied = ConcurrentHashMap.newKeySet();
+
+    private InProcessCluster cluster;
+    private TidewaterClient client;
+    private int writes;
+
+    @Test
+    void onlyWhatANodeLeavesIsReadElsewhere(@TempDir Path directory) throws IOException {
+        try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), new Emptier());
+                TidewaterClient connected = started.client().build()) {
+            cluster = started;
+            client = connected;
+            client.query("CREATE TABLE t (id BIGINT, wh BIGINT, note TEXT) WITH (partitions = 6, key = 'id')");
+            client.query("CREATE MATERIALIZED VIEW v AS SELECT id, count(*) AS n, sum(wh) AS wh FROM t GROUP BY 1");
+            client.query("CREATE SEARCH INDEX notes ON t (note)");
+            client.whenReached("durable", write()).join();
+            write();
+            InProcessCluster.eventually(() -> Stream.of(LOOKUP, VIEW, SEARCH).allMatch(this::isBatched));
+
+            // A leader gives the batch none of its hot rows.
+            emptied.add(1);
+            long scans = cluster.metric(0, "trip_remainder_scans_total");
+            assertThat(isBatched(LOOKUP)).isTrue();
+            assertThat(cluster.metric(0, "trip_remainder_scans_total")).isEqualTo(scans + KEYS);
+
+            // Nor can it make pieces of its new rows.
+            write();
+            assertThat(List.of(VIEW, SEARCH)).allMatch(this::isBatched);
+            assertThat(cluster.metric(0, "trip_remainder_scans_total")).isGreaterThan(scans + KEYS);
+            emptied.clear();
+
+            // The others must fetch its files.
+            cluster.stop(2);
+            assertThat(isBatched(LOOKUP)).isTrue();
+        }
+    }
+
+    /** Gives every key one more row from each of many producers, so that all leaders get some. */
+    private List<Token> write() {
+        List<Token> tokens = new ArrayList<>();
+        String rows = IntStream.range(0, KEYS)
+                .mapToObj(id -> "{\"id\": %d, \"wh\": %<d, \"note\": \"a word\"}".formatted(id))
+                .collect(Collectors.joining("\n"));
+        for (int producer = 0; producer < 16; producer++) {
+            String query = "producer=p%d&sequence=%d".formatted(producer, writes++ / 16);
+            tokens.add(Token.parse(
+                    cluster.write(0, "t", query, rows).ok().get("token").asText()));
+        }
+        return tokens;
+    }
+
+    /** Checks the answers for all keys, and returns whether batches gave them all. */
+    private boolean isBatched(String sql) {
+        long before = cluster.metric(0, "trip_reads_total");
+        IntStream.range(0, KEYS).parallel().forEach(id -> {
+            JsonNode rows = cluster.post(0, "/v1/sql", Map.of("sql", sql, "params", List.of(id)))
+                    .ok()
+                    .get("rows");
+            assertThat(rows).hasSize(1);
+            assertThat(rows.get(0)).map(JsonNode::asInt).containsExactly(writes, writes * id);
+        });
+        return cluster.metric(0, "trip_reads_total") == before + KEYS;
+    }
+
+    private final class Emptier implements Interposer {
+        private final AtomicInteger made = new AtomicInteger();
+
+        @Override
+        public HotTier hotTierForQueries(HotTier real) {
+            int number = made.getAndIncrement();
+            return new HotTier() {
+                @Override
+                public HotRows pin(long tableId, PositionRanges wanted) {
+                    String thread = Thread.currentThread().getName();
+                    if (!emptied.contains(number) || thread.startsWith("scan-")) {
+                        return real.pin(tableId, wanted);
+                    }
+                    if (thread.startsWith("batch-")) {
+                        return real.pin(tableId, PositionRanges.EMPTY);
+                    }
+                    throw new TidewaterException(ErrorCode.UNAVAILABLE, "The view and the index are to fall behind");
+                }
+
+                @Override
+                public long[] ledPositions(long tableId) {
+                    return real.ledPositions(tableId);
+                }
+
+                @Override
+                public void onProgress(LongConsumer listener) {
+                    real.onProgress(listener);
+                }
+            };
+        }
+    }
+}
