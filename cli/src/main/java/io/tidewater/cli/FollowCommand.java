@@ -40,6 +40,9 @@ final class FollowCommand extends Subcommand {
     @Option(names = "--since", paramLabel = "TOKEN", description = "Start after this cut. Default: at the first row")
     private @Nullable String since;
 
+    @Option(names = "--changes", description = "Also print the rows that have gone. A last column, _sign, is 1 or -1.")
+    private boolean changes;
+
     @Option(
             names = "--level",
             paramLabel = "L",
@@ -56,10 +59,17 @@ final class FollowCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         Api api = cluster.api(TIMEOUT_MILLIS);
+        // A row goes before its replacement comes, so changes can be applied in order.
+        String select = changes
+                ? "SELECT *, _sign FROM %s ORDER BY _sign, _partition, _position"
+                : "SELECT * FROM %s ORDER BY _partition, _position";
         ObjectNode request = Api.object()
-                .put("sql", "SELECT * FROM %s ORDER BY _partition, _position".formatted(Identifiers.quote(table)))
+                .put("sql", select.formatted(Identifiers.quote(table)))
                 .put("follow", level)
                 .put("since", since);
+        if (changes) {
+            request.put("changes", true);
+        }
         for (long left = lines; left > 0; ) {
             // A line is printed only once it is whole, and may hold more rows than memory does.
             try (FileChannel answer =

@@ -37,6 +37,9 @@ final class SqlCommand extends Subcommand {
     @Option(names = "--since", paramLabel = "TOKEN", description = "Read only the rows after this cut.")
     private List<String> since = new ArrayList<>();
 
+    @Option(names = "--changes", description = "With --since, also read the rows that have gone, whose _sign is -1.")
+    private boolean changes;
+
     @Option(
             names = "--format",
             paramLabel = "F",
@@ -67,6 +70,9 @@ final class SqlCommand extends Subcommand {
         after.forEach(options.putArray("after")::add);
         at.forEach(options.putArray("at")::add);
         since.forEach(options.putArray("since")::add);
+        if (changes) {
+            options.put("changes", true);
+        }
         if (level != null) {
             options.put("level", level);
         }

@@ -38,6 +38,7 @@ public final class Query {
     private List<Token> at = List.of();
     private List<Token> since = List.of();
     private @Nullable Level follow;
+    private boolean changes;
     private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
@@ -96,6 +97,16 @@ public final class Query {
         return copy;
     }
 
+    /**
+     * {@link #since} and {@link #follow} also give the rows that have been replaced. The hidden column {@code _sign} is -1 for those,
+     * and 1 for new rows.
+     */
+    public Query changes() {
+        Query copy = copy();
+        copy.changes = true;
+        return copy;
+    }
+
     /** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
     public Query staleOk() {
         Query copy = copy();
@@ -126,7 +137,7 @@ public final class Query {
     }
 
     QueryRequest toRequest(int timeoutMillis) {
-        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis, since, follow);
+        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis, since, follow, changes);
     }
 
     @Override
@@ -140,6 +151,7 @@ public final class Query {
         copy.at = at;
         copy.since = since;
         copy.follow = follow;
+        copy.changes = changes;
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;

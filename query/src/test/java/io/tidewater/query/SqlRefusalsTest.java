@@ -172,7 +172,7 @@ class SqlRefusalsTest {
             FROM reading                                                           # Did you mean "readings"?
             CREATE TABLE t (a INTERVAL)                                            # type must be BOOLEAN
             CREATE TABLE t (a DECIMAL(39))                                         # type must be BOOLEAN
-            CREATE TABLE t (a INT PRIMARY KEY)                                     # only constraint is NOT NULL
+            CREATE TABLE t (a INT UNIQUE)                                          # only constraints are NOT NULL
             CREATE TABLE t (a INT, A TEXT)                                         # two columns named A
             CREATE TABLE t (_position INT)                                         # reserved
             CREATE TABLE "a/b" (a INT)                                             # ASCII letters

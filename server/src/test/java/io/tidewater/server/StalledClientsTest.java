@@ -166,7 +166,8 @@ class StalledClientsTest {
                 Level.REPLICATED,
                 3_600_000,
                 List.of(),
-                Level.REPLICATED);
+                Level.REPLICATED,
+                false);
         String followers = "SELECT count(*) FROM system.queries WHERE sql = 'SELECT * FROM quiet' AND state = '%s'";
         Socket socket = send(NATIVE, nativeHello(), nativeCall(ClientProtocol.QUERY, 1, follow));
         eventually(() ->

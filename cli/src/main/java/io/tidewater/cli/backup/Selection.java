@@ -69,6 +69,7 @@ record Selection(ClusterRecord record, List<TableImages.Image> images) {
                 table.plainViews(),
                 0,
                 false,
-                table.dropped());
+                table.dropped(),
+                table.primaryKey());
     }
 }

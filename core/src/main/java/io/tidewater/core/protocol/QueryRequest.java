@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param level for INSERT
  * @param since the tables of these cuts are read only from there on
  * @param follow if given, the result is read at this stage's watermark, once that has passed {@code since}
+ * @param changes whether it also reads the rows that have gone since then, and each row has a {@code _sign}
  */
 public record QueryRequest(
         String sql,
@@ -31,7 +32,8 @@ public record QueryRequest(
         Level level,
         int timeoutMillis,
         List<Token> since,
-        @Nullable Level follow) {
+        @Nullable Level follow,
+        boolean changes) {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
     public QueryRequest {
@@ -51,18 +53,19 @@ public record QueryRequest(
             boolean staleOk,
             Level level,
             int timeoutMillis) {
-        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null);
+        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false);
     }
 
     /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
     public QueryRequest begunAt(long nanos) {
         long leftMillis = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
-        return new QueryRequest(sql, params, after, at, staleOk, level, (int) Math.max(0, leftMillis), since, follow);
+        return new QueryRequest(
+                sql, params, after, at, staleOk, level, (int) Math.max(0, leftMillis), since, follow, changes);
     }
 
     /** Whether it reads all rows up to a fresh cut, and asks for nothing else of its cut but its tokens. */
     public boolean readsFreshly() {
-        return at.isEmpty() && since.isEmpty() && follow == null && !staleOk;
+        return at.isEmpty() && since.isEmpty() && follow == null && !staleOk && !changes;
     }
 
     public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
@@ -72,7 +75,7 @@ public record QueryRequest(
     }
 
     public QueryRequest withStatement(String text, List<@Nullable Object> values) {
-        return new QueryRequest(text, values, after, at, staleOk, level, timeoutMillis, since, follow);
+        return new QueryRequest(text, values, after, at, staleOk, level, timeoutMillis, since, follow, changes);
     }
 
     /**

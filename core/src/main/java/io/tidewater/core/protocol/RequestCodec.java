@@ -30,6 +30,10 @@ final class RequestCodec implements Codec<QueryRequest> {
         out.writeBoolean(request.staleOk()).writeByte(request.level().ordinal()).writeInt(request.timeoutMillis());
         Fields.writeList(out, request.since(), RequestCodec::writeToken);
         out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
+        // Clients of 0.4.0 end here.
+        if (request.changes()) {
+            out.writeBoolean(true);
+        }
     }
 
     @Override
@@ -43,7 +47,8 @@ final class RequestCodec implements Codec<QueryRequest> {
                 LEVELS[in.readByte()],
                 in.readInt(),
                 Fields.readList(in, RequestCodec::readToken),
-                levelOrNull(in.readByte()));
+                levelOrNull(in.readByte()),
+                in.isReadable() && in.readBoolean());
     }
 
     private static @Nullable Level levelOrNull(int code) {

@@ -9,6 +9,9 @@ public record Column(int fieldId, String name, ColumnType type, boolean nullable
     public static final Column PARTITION = new Column(1, "_partition", ColumnType.INTEGER, false);
 
     public static final Column POSITION = new Column(2, "_position", ColumnType.BIGINT, false);
+    /** Only a read of changes has it: 1 for a row that has come, and -1 for one that has gone. It is stored nowhere. */
+    public static final Column SIGN = new Column(Integer.MAX_VALUE, "_sign", ColumnType.INTEGER, false);
+
     public static final int FIRST_USER_FIELD_ID = 3;
 
     /** A column as the newest of a table's schemas that has it defines it. They are oldest first. */

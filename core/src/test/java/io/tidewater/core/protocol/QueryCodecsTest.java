@@ -36,7 +36,8 @@ class QueryCodecsTest {
                 Level.DURABLE,
                 250,
                 List.of(cut(4)),
-                Level.REPLICATED);
+                Level.REPLICATED,
+                true);
         Codec<QueryRequest> binary = ClientProtocol.QUERY.request();
 
         QueryRequest arrived = binary.decode(encode(binary, request));

@@ -96,6 +96,7 @@ public final class IcebergEndpoints {
         services.cluster()
                 .state()
                 .liveTables()
+                .filter(table -> table.definition().primaryKey() == null)
                 .map(table -> table.definition().name())
                 .filter(name -> exchange.access().allows(Access.Right.READ, name))
                 .sorted()
@@ -111,6 +112,13 @@ public final class IcebergEndpoints {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
         TableDefinition table = services.tables().byName(name, deadline).join().definition();
         exchange.access().require(Access.Right.READ, table);
+        if (table.primaryKey() != null) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("%s has a primary key, and its files also hold the rows that were replaced. Such a table is not yet"
+                                    + " published to Iceberg readers; read it with SQL")
+                            .formatted(table.name()));
+        }
         if (exchange.method().equals("HEAD")) {
             return Json.object();
         }

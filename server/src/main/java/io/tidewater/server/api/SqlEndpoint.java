@@ -47,7 +47,7 @@ public final class SqlEndpoint {
 
     private CompletableFuture<HttpRoutes.Reply> begin(Exchange exchange) throws IOException {
         Arguments arguments = Arguments.ofBody(
-                exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
+                exchange, "sql", "params", "after", "at", "since", "follow", "changes", "stale_ok", "level", "format");
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
         QueryRequest request = ClientParameters.bind(new QueryRequest(
@@ -59,7 +59,8 @@ public final class SqlEndpoint {
                 arguments.level(),
                 deadline.remainingMillis(),
                 arguments.tokens("since"),
-                arguments.has("follow") ? Level.parse(arguments.text("follow")) : null));
+                arguments.has("follow") ? Level.parse(arguments.text("follow")) : null,
+                arguments.flag("changes")));
         long beganNanos = System.nanoTime();
         String ticket = exchange.header(Tickets.HEADER);
         return ticket == null

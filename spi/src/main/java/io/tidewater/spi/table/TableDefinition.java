@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param floorCount how many retention floors have been put in force. The catalog has the floors themselves
  * @param floorIsDue whether another may come in force at any moment, so that a read must ask the controller
  * @param dropped if not null, the table has no name and no client can reach it, but it keeps its logs, files and stages
+ * @param primaryKey null if rows are only ever added. It never changes
  */
 public record TableDefinition(
         long id,
@@ -38,7 +39,8 @@ public record TableDefinition(
         List<PlainView> plainViews,
         long floorCount,
         boolean floorIsDue,
-        @Nullable Dropped dropped) {
+        @Nullable Dropped dropped,
+        @Nullable PrimaryKey primaryKey) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -82,6 +84,41 @@ public record TableDefinition(
                 List.of(),
                 0,
                 false,
+                null,
+                null);
+    }
+
+    /** One without a primary key. */
+    public TableDefinition(
+            long id,
+            String name,
+            long revision,
+            int partitionCount,
+            List<Schema> schemas,
+            int timeFieldId,
+            int keyFieldId,
+            long retentionMillis,
+            List<ViewDefinition> views,
+            List<IndexDefinition> indexes,
+            List<PlainView> plainViews,
+            long floorCount,
+            boolean floorIsDue,
+            @Nullable Dropped dropped) {
+        this(
+                id,
+                name,
+                revision,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                plainViews,
+                floorCount,
+                floorIsDue,
+                dropped,
                 null);
     }
 
@@ -101,7 +138,8 @@ public record TableDefinition(
                 plainViews,
                 floorCount,
                 floorIsDue,
-                value);
+                value,
+                primaryKey);
     }
 
     /** The next revision, with the same columns. It leaves out the versions below this one. */
@@ -122,7 +160,8 @@ public record TableDefinition(
                 plainViews,
                 floorCount,
                 floorIsDue,
-                dropped);
+                dropped,
+                primaryKey);
     }
 
     /** How many columns its rows can have, hidden and dropped ones included. Release 0.4.0 left gaps in field IDs at each restore. */
@@ -148,7 +187,8 @@ public record TableDefinition(
                 value,
                 floorCount,
                 floorIsDue,
-                dropped);
+                dropped,
+                primaryKey);
     }
 
     public TableDefinition withFloors(long count, boolean isDue) {
@@ -166,7 +206,8 @@ public record TableDefinition(
                 plainViews,
                 count,
                 isDue,
-                dropped);
+                dropped,
+                primaryKey);
     }
 
     public Optional<PlainView> findPlainView(String viewName) {

@@ -3,7 +3,6 @@ package io.tidewater.sql.plan;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -21,11 +20,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a block's tables {@code _partition} and {@code _position} if it names them. To DuckDB they are then columns like any other,
+ * Gives a block's tables {@code _partition}, {@code _position} and {@code _sign} if it names them. To DuckDB they are then columns like any other,
  * so whatever takes columns without naming them is rewritten to leave them out, or else is refused.
  */
 final class HiddenColumns {
-    private static final List<Column> HIDDEN = List.of(Column.PARTITION, Column.POSITION);
+    private static final List<Column> HIDDEN = List.of(Column.PARTITION, Column.POSITION, Column.SIGN);
     private static final Expr.Name LAMBDA_COLUMN = Expr.Name.of("column_name");
 
     /** A table of the block, with the names of its own columns and of those that it gains. */
@@ -62,7 +61,7 @@ final class HiddenColumns {
         if (!(block.body() instanceof Select select)
                 || select.from()
                         .nodes(Relation.Table.class)
-                        .noneMatch(table -> sources.get(table.name()) instanceof Source.Table)) {
+                        .allMatch(table -> hiddenOf(table, sources).isEmpty())) {
             return block;
         }
         Mentions mentions = new Mentions(block, select);
@@ -71,16 +70,22 @@ final class HiddenColumns {
                 : block;
     }
 
+    private static List<Column> hiddenOf(Relation.Table table, Map<String, Source> sources) {
+        Source source = sources.get(table.name());
+        return source == null ? List.of() : source.hidden();
+    }
+
     private Query expose(Query block, Select select, List<Query.Cte> ctes) {
         List<Expr.Name> names = namesFor(block.withCtes(List.of())).toList();
         for (Relation.Table table : select.from().nodes(Relation.Table.class).toList()) {
-            if (sources.get(table.name()) instanceof Source.Table source) {
+            Source source = sources.get(table.name());
+            if (source != null) {
                 Relation.Pivot pivot = select.from()
                         .nodes(Relation.Pivot.class)
                         .filter(above -> above.nodes().anyMatch(table::equals))
                         .findFirst()
                         .orElse(null);
-                List<Column> gained = HIDDEN.stream()
+                List<Column> gained = source.hidden().stream()
                         .filter(column -> names.stream().anyMatch(name -> mayMean(name, table, pivot, column)))
                         .toList();
                 if (!gained.isEmpty()) {
@@ -134,7 +139,8 @@ final class HiddenColumns {
         return block.body() instanceof Select select
                 && select.from()
                         .nodes(Relation.Table.class)
-                        .anyMatch(table -> sources.get(table.name()) instanceof Source.Table && isOf(name, table));
+                        .anyMatch(table -> hiddenOf(table, sources).stream()
+                                .anyMatch(column -> mayMean(name, table, null, column)));
     }
 
     private static boolean mayMean(
@@ -154,7 +160,8 @@ final class HiddenColumns {
     private static void requireHideable(
             Query block, Select select, Relation.@Nullable Pivot pivot, List<Column> gained) {
         if (select.from().nodes(Relation.Join.class).anyMatch(join -> join.match() == Relation.Join.Match.NATURAL)) {
-            throw SqlErrors.invalid("A NATURAL JOIN cannot be combined with _partition or _position; write USING");
+            throw SqlErrors.invalid(
+                    "A NATURAL JOIN cannot be combined with _sign, _partition or _position; write USING");
         }
         if (pivot == null) {
             return;
@@ -213,14 +220,13 @@ final class HiddenColumns {
         }
     }
 
-    private void gain(Relation.Table table, Source.Table source, List<Column> gained, boolean isVisible) {
-        List<Column> fields =
-                Stream.concat(source.fields().stream(), gained.stream()).toList();
-        sources.put(table.name(), new Source.Table(source.definition(), fields));
-        binder.declare(table.name(), Results.columnsOf(fields));
+    private void gain(Relation.Table table, Source source, List<Column> gained, boolean isVisible) {
+        Source shown = source.showing(gained);
+        sources.put(table.name(), shown);
+        binder.declare(table.name(), shown.columns());
         if (isVisible) {
             List<String> own = new ArrayList<>(table.alias().columns());
-            source.fields().stream().skip(own.size()).forEach(field -> own.add(field.name()));
+            source.columns().stream().skip(own.size()).forEach(column -> own.add(column.name()));
             exposed.add(new Exposed(
                     table.alias().name(), own, gained.stream().map(Column::name).toList()));
         }
@@ -282,6 +288,7 @@ final class HiddenColumns {
 
     static TidewaterException refusal(String construct) {
         return SqlErrors.invalid(
-                "_partition and _position cannot be combined with %s here; select them in a subquery", construct);
+                "_sign, _partition and _position cannot be combined with %s here; select them in a subquery",
+                construct);
     }
 }

@@ -6,13 +6,45 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a name in FROM stands for. */
 public sealed interface Source {
     List<ResultColumn> columns();
 
-    /** A table under one of its schemas. */
-    record Table(TableDefinition definition, List<Column> fields) implements Source {
+    /** The columns that it has only in a block that names them. */
+    default List<Column> hidden() {
+        return List.of();
+    }
+
+    /** The same with some of its hidden columns, at least one, after its own. */
+    default Source showing(List<Column> gained) {
+        return this;
+    }
+
+    /**
+     * A table under one of its schemas.
+     *
+     * @param isSigned whether its changes are read
+     */
+    record Table(TableDefinition definition, List<Column> fields, boolean isSigned) implements Source {
+        public Table(TableDefinition definition, List<Column> fields) {
+            this(definition, fields, false);
+        }
+
+        @Override
+        public List<Column> hidden() {
+            return isSigned
+                    ? List.of(Column.PARTITION, Column.POSITION, Column.SIGN)
+                    : List.of(Column.PARTITION, Column.POSITION);
+        }
+
+        @Override
+        public Source showing(List<Column> gained) {
+            return new Table(
+                    definition, Stream.concat(fields.stream(), gained.stream()).toList(), isSigned);
+        }
+
         @Override
         public List<ResultColumn> columns() {
             return Results.columnsOf(fields);
@@ -23,6 +55,16 @@ public sealed interface Source {
         @Override
         public List<ResultColumn> columns() {
             return plan.columns();
+        }
+
+        @Override
+        public List<Column> hidden() {
+            return plan.hidesSign() ? List.of(Column.SIGN) : List.of();
+        }
+
+        @Override
+        public Source showing(List<Column> gained) {
+            return new View(table, definition, plan.withSignHidden(false));
         }
     }
 

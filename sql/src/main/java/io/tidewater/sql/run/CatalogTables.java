@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -42,7 +44,8 @@ final class CatalogTables {
         return new ComputedTable(
                 "tables",
                 "name TEXT, kind TEXT, table_name TEXT, table_id BIGINT, partitions INTEGER, schema_version INTEGER,"
-                        + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT",
+                        + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT,"
+                        + " version_column TEXT",
                 (access, _) -> names.all(access).stream().map(entry -> tableRow(entry, access)));
     }
 
@@ -56,7 +59,8 @@ final class CatalogTables {
     SystemTable columns() {
         return new ComputedTable(
                 "columns",
-                "table_name TEXT, column_name TEXT, ordinal INTEGER, type TEXT, nullable BOOLEAN",
+                "table_name TEXT, column_name TEXT, ordinal INTEGER, type TEXT, nullable BOOLEAN,"
+                        + " primary_key_ordinal INTEGER",
                 (access, deadline) -> names.all(access).stream().flatMap(entry -> columnRows(entry, access, deadline)));
     }
 
@@ -100,8 +104,21 @@ final class CatalogTables {
             }
             return Stream.empty();
         }
+        PrimaryKey key = entry.kind() == ObjectKind.TABLE ? entry.table().primaryKey() : null;
+        List<String> keyNames = key == null
+                ? List.of()
+                : key.columnsIn(entry.table().schema()).stream()
+                        .map(Column::name)
+                        .toList();
         for (Described column : columns) {
-            rows.add(Arrays.asList(entry.name(), column.name(), rows.size() + 1, column.type(), column.nullable()));
+            int inKey = keyNames.indexOf(column.name());
+            rows.add(Arrays.asList(
+                    entry.name(),
+                    column.name(),
+                    rows.size() + 1,
+                    column.type(),
+                    column.nullable(),
+                    inKey < 0 ? null : inKey + 1));
         }
         return rows.stream();
     }
@@ -125,7 +142,11 @@ final class CatalogTables {
                                 ? entry.plainView().sql()
                                 : null;
                     case TABLE, INDEX -> indexedColumn(entry);
-                });
+                },
+                Optional.ofNullable(table.primaryKey())
+                        .flatMap(key -> key.versionIn(table.schema()))
+                        .map(Column::name)
+                        .orElse(null));
     }
 
     /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */

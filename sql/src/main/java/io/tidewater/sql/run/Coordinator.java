@@ -243,7 +243,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                     new Description(
                             describe(request, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
                 case Command.Insert insert ->
-                    new Description(inserts.describeParameters(insert, sql, access, deadline), List.of());
+                    new Description(inserts.describeParameters(insert, request, access, deadline), List.of());
                 case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case Command.DescribeTable _, Command.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);

@@ -13,6 +13,7 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
@@ -100,7 +101,9 @@ final class Inserts {
         }
     }
 
-    List<ResultColumn> describeParameters(Command.Insert insert, String sql, Access access, Deadline deadline) {
+    List<ResultColumn> describeParameters(
+            Command.Insert insert, QueryRequest request, Access access, Deadline deadline) {
+        String sql = request.sql();
         List<Column> columns = columns(insert, target(insert, access, deadline));
         Query source = parser.parse(sql, insert.start(), deadline);
         Query typed = mapValues(
@@ -110,7 +113,7 @@ final class Inserts {
                                 .filter(Expr.Cast.class::isInstance)
                                 .toList())
                 .orElseGet(() -> withTypedItems(source, columns));
-        return selects.describe(new ParsedSelect(typed, SqlDialect.of(sql)), access, deadline)
+        return selects.describeSource(new ParsedSelect(typed, SqlDialect.of(sql)), request, access, deadline)
                 .parameters();
     }
 

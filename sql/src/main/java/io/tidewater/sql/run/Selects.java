@@ -2,21 +2,28 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
@@ -29,6 +36,11 @@ import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.plan.ViewPlan;
+import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.LiveSearches;
+import io.tidewater.sql.resolve.LiveViews;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.CommandParser;
@@ -96,6 +108,10 @@ final class Selects {
         private final Snapshot snapshot;
         private final Map<String, Source> sources;
         private final Inputs inputs;
+
+        /** Whether no row is dead or signed. No other plan may be kept for a shortcut. */
+        private final boolean readsStoredRows;
+
         private Plan plan;
 
         private Planned(
@@ -114,19 +130,46 @@ final class Selects {
                 query.addTables(Stream.concat(Stream.ofNullable(target).map(Target::table), tables.stream())
                         .toList());
             }
+            Since.requireChangesAskedFor(query.request(), tables);
             Since.requireIncremental(
                     query.request(),
                     parsed,
-                    () -> sources(parsed, entries, table -> table.schema().version(), deadline));
+                    () -> signed(
+                            sources(parsed, entries, table -> table.schema().version(), deadline),
+                            query.request(),
+                            deadline));
+            readsStoredRows = !query.request().changes() && tables.stream().noneMatch(DeadRows::mayBeIn);
             query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
-            sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
+            sources = signed(
+                    sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
+                    query.request(),
+                    deadline);
             statement = planner.settleTexts(
                     parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
-            inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
+            inputs = new Inputs(engine, ofLiveRows(tables), systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
+        }
+
+        /** A primary key's columns must be read in types that are at least as wide as the cut's. */
+        private Readers ofLiveRows(List<TableDefinition> tables) {
+            LiveScans scans = new LiveScans(
+                    readers.scans(),
+                    engine,
+                    tables.stream()
+                            .map(table -> DeadRows.mayBeIn(table)
+                                    ? names.withSchema(
+                                            table, snapshot.cut(table.id()).schemaVersion(), query.deadline())
+                                    : table)
+                            .toList());
+            return new Readers(
+                    readers.cuts(),
+                    readers.catalog(),
+                    scans,
+                    new LiveViews(readers.views(), scans),
+                    new LiveSearches(readers.searches(), scans));
         }
 
         Plan plan() {
@@ -142,7 +185,31 @@ final class Selects {
         }
 
         boolean isLong() {
-            return inputs.makeLong(plan, admission.costs());
+            return inputs.makeLong(plan, admission.costs())
+                    || plan.reads().stream().anyMatch(this::resolvesManyRows);
+        }
+
+        /** Neither pieces nor a limit make a read short if its table has dead rows. */
+        private boolean resolvesManyRows(Read read) {
+            return switch (read) {
+                case Read.Scan scan
+                when DeadRows.mayBeIn(scan.table()) ->
+                    leavesManyRows(scan.table(), inputs.filters(read).filters());
+                case Read.View view
+                when DeadRows.mayBeIn(view.view().table()) ->
+                    leavesManyRows(
+                            view.view().table(),
+                            Pruning.rowFilters(
+                                    view.view().plan(), inputs.filters(read).filters()));
+                default -> false;
+            };
+        }
+
+        private boolean leavesManyRows(TableDefinition table, List<ColumnFilter> filters) {
+            return snapshot.only(table.id()) == null
+                    && !LiveScans.isLookup(table, filters)
+                    && new TableSizes(readers.catalog())
+                            .exceeds(smallRows, snapshot.cut(table.id()), filters, query.deadline());
         }
 
         /** The plan's steps, if they can stand for its SQL with these parameters. */
@@ -201,8 +268,9 @@ final class Selects {
     Planned planShared(int start, RunningQuery query) {
         Deadline deadline = query.deadline();
         try {
-            Literals shape =
-                    sharedPlans.repeatedShape(query.sql(), query.request().params());
+            Literals shape = query.request().changes()
+                    ? null
+                    : sharedPlans.repeatedShape(query.sql(), query.request().params());
             if (shape != null) {
                 ParsedSelect statement = parse(shape.sql(), start, deadline);
                 Map<String, Source> sources = sources(
@@ -241,7 +309,7 @@ final class Selects {
     private Planned planAndKeep(String sql, int start, List<@Nullable Object> params, RunningQuery query) {
         ParsedSelect written = parse(sql, start, query.deadline());
         Planned planned = new Planned(written, params, query, null);
-        if (ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
+        if (planned.readsStoredRows && ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
             keep(sql, written, planned.arguments, query.deadline());
         }
         return planned;
@@ -251,7 +319,7 @@ final class Selects {
         try {
             Map<String, Entry> entries = lookUp(written, Access.ALL, deadline);
             Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
-            if (only != null && only.kind() != ObjectKind.PLAIN_VIEW) {
+            if (only != null && only.kind() != ObjectKind.PLAIN_VIEW && !DeadRows.mayBeIn(only.table())) {
                 Map<String, Source> sources =
                         sources(written, entries, table -> table.schema().version(), deadline);
                 planner.planForAnyValues(written, sources, arguments, deadline)
@@ -269,13 +337,16 @@ final class Selects {
         return new Planned(statement, query.request().params(), query, target);
     }
 
-    /** Under the current schema, and for any caller. */
+    /** Under the current schema, and for any caller, who will run it on the rows as they were written. */
     Optional<PlainSelect> planPlainly(ParsedSelect statement, List<@Nullable Object> params, Deadline deadline) {
         Map<String, Entry> entries = lookUp(statement, Access.ALL, deadline);
         if (entries.size() != 1 || statement.references().size() != 1) {
             return Optional.empty();
         }
         TableDefinition table = entries.values().iterator().next().table();
+        if (DeadRows.mayBeIn(table)) {
+            return Optional.empty();
+        }
         Arguments arguments = new Arguments(params, statement.parameterCount(), Instant.now());
         Map<String, Source> sources =
                 sources(statement, entries, _ -> table.schema().version(), deadline);
@@ -286,19 +357,29 @@ final class Selects {
 
     /** Under the tables' current schemas. */
     Engine.Description describe(ParsedSelect written, Access access, Deadline deadline) {
-        return describe(written, table -> table.schema().version(), access, deadline);
+        return describe(written, table -> table.schema().version(), null, access, deadline);
+    }
+
+    /** Likewise, but with the signs that the request asks for. */
+    Engine.Description describeSource(ParsedSelect written, QueryRequest request, Access access, Deadline deadline) {
+        return describe(written, table -> table.schema().version(), request, access, deadline);
     }
 
     /** Under the schemas of the request's cut. */
     Engine.Description describe(ParsedSelect written, QueryRequest request, Access access, Deadline deadline) {
-        return describe(written, table -> schemaVersionAt(table, request, deadline), access, deadline);
+        return describe(written, table -> schemaVersionAt(table, request, deadline), request, access, deadline);
     }
 
     private Engine.Description describe(
-            ParsedSelect written, ToIntFunction<TableDefinition> schemaVersion, Access access, Deadline deadline) {
+            ParsedSelect written,
+            ToIntFunction<TableDefinition> schemaVersion,
+            @Nullable QueryRequest request,
+            Access access,
+            Deadline deadline) {
         ParsedSelect statement = expandViews(written, access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
-        return planner.describe(statement, sources(statement, entries, schemaVersion, deadline), deadline);
+        return planner.describe(
+                statement, signed(sources(statement, entries, schemaVersion, deadline), request, deadline), deadline);
     }
 
     Optional<List<MetType>> findTypes(
@@ -309,7 +390,8 @@ final class Selects {
                 lookUp(statement, access, deadline),
                 table -> schemaVersionAt(table, request, deadline),
                 deadline);
-        return planner.findTypes(statement, sources, request.params(), untyped, source.types(), deadline);
+        return planner.findTypes(
+                statement, signed(sources, request, deadline), request.params(), untyped, source.types(), deadline);
     }
 
     private int schemaVersionAt(TableDefinition table, QueryRequest request, Deadline deadline) {
@@ -350,6 +432,37 @@ final class Selects {
             }
         });
         return entries;
+    }
+
+    /** Gives a hidden {@code _sign} to those of the sources whose changes the request reads. */
+    private Map<String, Source> signed(Map<String, Source> sources, @Nullable QueryRequest request, Deadline deadline) {
+        if (request != null && request.changes()) {
+            sources.replaceAll((_, source) -> switch (source) {
+                case Source.Table table
+                when Since.readsChanges(request, table.definition()) -> {
+                    requireNoSign(table.definition().name(), table.columns());
+                    yield new Source.Table(table.definition(), table.fields(), true);
+                }
+                case Source.View(TableDefinition table, ViewDefinition view, ViewPlan plan)
+                when Since.readsChanges(request, table) -> {
+                    requireNoSign(view.name(), plan.columns());
+                    requireNoSign(
+                            table.name(),
+                            Results.columnsOf(table.schema(view.schemaVersion()).columns()));
+                    yield new Source.View(table, view, views.compileChanges(table, view, deadline));
+                }
+                default -> source;
+            });
+        }
+        return sources;
+    }
+
+    private static void requireNoSign(String name, List<ResultColumn> columns) {
+        if (columns.stream().anyMatch(column -> Identifiers.same(column.name(), Column.SIGN.name()))) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "%s has a column named _sign, so its changes cannot be read".formatted(name));
+        }
     }
 
     private Map<String, Source> sources(

@@ -7,9 +7,11 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Increments;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.Source;
+import io.tidewater.sql.resolve.DeadRows;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,32 @@ final class Since {
                 throw invalid("Two 'since' tokens are of the same table");
             }
         }
+    }
+
+    /** A reader that knows only of new rows would add a correction to the row that it replaces. */
+    static void requireChangesAskedFor(QueryRequest request, List<TableDefinition> tables) {
+        for (TableDefinition table : tables) {
+            if (DeadRows.mayBeIn(table)
+                    && !request.changes()
+                    && (request.follow() != null || hasStart(request, table))) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        ("%s has a primary key, so its new rows can replace earlier ones. To read it with 'since' or 'follow',"
+                                        + " ask for 'changes', and take each row's _sign into account")
+                                .formatted(table.name()));
+            }
+        }
+    }
+
+    /** Whether the table's rows have a {@code _sign}. Without any start, all rows of all tables are changes. */
+    static boolean readsChanges(QueryRequest request, TableDefinition table) {
+        return request.changes() && (request.since().isEmpty() || hasStart(request, table));
+    }
+
+    private static boolean hasStart(QueryRequest request, TableDefinition table) {
+        return request.since().stream()
+                .flatMap(token -> token.cuts().stream())
+                .anyMatch(cut -> cut.tableId() == table.id());
     }
 
     /** Refuses to follow a statement that is not right on increments. With {@code since} alone, the caller chooses the rows. */

@@ -29,11 +29,13 @@ public sealed interface Command {
         String tag();
     }
 
-    /** The columns' field IDs are already given. */
+    /** The columns' field IDs are already given. {@code primaryKey} is empty if there is none. */
     record CreateTable(
             String name,
             boolean ifNotExists,
             List<Column> columns,
+            List<String> primaryKey,
+            @Nullable String version,
             int partitions,
             @Nullable String time,
             @Nullable String key,

@@ -83,11 +83,14 @@ public final class CommandParser {
                 }
                 yield ended(new Command.CancelQuery(tokens.take().text()));
             }
+            case "ERASE" ->
+                throw tokens.errorAt(
+                        first, "ERASE is not supported yet. Only retention and DROP TABLE remove stored rows");
             case "UPDATE", "DELETE", "MERGE", "TRUNCATE" ->
                 throw tokens.errorAt(
                         first,
-                        keyword + " is not supported: rows are only ever appended. Insert a correcting row, or let"
-                                + " retention remove old ones");
+                        keyword + " is not supported: rows are only ever appended. In a table with a primary key,"
+                                + " insert a row with a higher version to replace one");
             default ->
                 throw tokens.errorAt(
                         first,
@@ -142,12 +145,47 @@ public final class CommandParser {
         boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         String name = tableName(path());
         List<Column> columns = new ArrayList<>();
-        list(() -> columns.add(column(Column.FIRST_USER_FIELD_ID + columns.size())));
+        List<List<String>> primaryKeys = list(() -> tableElement(columns)).stream()
+                .filter(names -> !names.isEmpty())
+                .toList();
+        if (primaryKeys.size() > 1) {
+            throw SqlErrors.invalid(
+                    "A table has only one primary key. For one of several columns, write PRIMARY KEY (a, b)");
+        }
         TableOptions options = new TableOptions(tokens);
         if (tokens.accept("WITH")) {
             list(options::read);
         }
-        return options.create(name, ifNotExists, List.copyOf(columns));
+        return options.create(
+                name, ifNotExists, List.copyOf(columns), primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst());
+    }
+
+    /** Reads a column, which it adds, or a table's constraint. Returns the primary key that it declares, or no names. */
+    private List<String> tableElement(List<Column> columns) {
+        if (acceptPrimaryKey()) {
+            return list(() -> tokens.name("a column's name"));
+        }
+        Column column = column(Column.FIRST_USER_FIELD_ID + columns.size());
+        columns.add(column);
+        boolean isKey = acceptPrimaryKey();
+        if (isKey) {
+            tokens.accept("NOT NULL");
+        }
+        refuseConstraint();
+        return isKey ? List.of(column.name()) : List.of();
+    }
+
+    /** A constraint's name is not kept. */
+    private boolean acceptPrimaryKey() {
+        if (!tokens.accept("CONSTRAINT")) {
+            return tokens.accept("PRIMARY KEY");
+        }
+        tokens.name("the constraint's name");
+        if (!tokens.isAt("PRIMARY KEY")) {
+            refuseConstraint();
+        }
+        tokens.expect("PRIMARY KEY");
+        return true;
     }
 
     private Column column(int fieldId) {
@@ -158,7 +196,6 @@ public final class CommandParser {
         if (nullable) {
             tokens.accept("NULL");
         }
-        refuseConstraint();
         return new Column(fieldId, name, type, nullable);
     }
 
@@ -166,7 +203,7 @@ public final class CommandParser {
         if (CONSTRAINT_WORDS.contains(tokens.keyword())) {
             throw tokens.errorAt(
                     tokens.peek(),
-                    "The only constraint is NOT NULL, and there are no defaults. For lookups, use WITH (key = 'column')");
+                    "The only constraints are NOT NULL and, when a table is created, PRIMARY KEY. There are no defaults");
         }
     }
 
@@ -238,10 +275,14 @@ public final class CommandParser {
         if (action.equals("ADD")) {
             boolean ifNotExists = tokens.accept("IF NOT EXISTS");
             Column column = column(0);
+            refuseConstraint();
             if (!column.nullable()) {
                 throw SqlErrors.invalid("An added column cannot be NOT NULL, since earlier rows have no value for it");
             }
             return new Command.AddColumn(column.name(), column.type(), ifNotExists);
+        }
+        if (tokens.isAt("PRIMARY KEY") || tokens.isAt("CONSTRAINT")) {
+            throw tokens.errorAt(tokens.peek(), "A table's constraints cannot change");
         }
         boolean ifExists = action.equals("DROP") && tokens.accept("IF EXISTS");
         String name = tokens.name("a column's name");

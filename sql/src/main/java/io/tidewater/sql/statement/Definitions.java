@@ -1,10 +1,12 @@
 package io.tidewater.sql.statement;
 
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.PlainView;
+import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.Confinement;
@@ -13,6 +15,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -35,7 +38,12 @@ public final class Definitions {
     private Definitions() {}
 
     public static TableDefinition create(Command.CreateTable command, long id) {
-        Schema schema = schema(1, command.columns(), command.columns().getLast().fieldId());
+        Schema declared = schema(
+                1,
+                command.columns(),
+                Column.FIRST_USER_FIELD_ID + command.columns().size() - 1);
+        PrimaryKey primaryKey = primaryKey(command, declared);
+        Schema schema = primaryKey == null ? declared : withoutNulls(declared, primaryKey);
         Column time = command.time() == null ? null : column(schema, command.time());
         Column key = command.key() == null ? null : column(schema, command.key());
         require(
@@ -53,7 +61,59 @@ public final class Definitions {
                 fieldId(key),
                 command.retentionMillis(),
                 List.of(),
-                List.of());
+                List.of(),
+                List.of(),
+                0,
+                false,
+                null,
+                primaryKey);
+    }
+
+    private static @Nullable PrimaryKey primaryKey(Command.CreateTable command, Schema schema) {
+        List<Column> columns =
+                command.primaryKey().stream().map(name -> column(schema, name)).toList();
+        if (columns.isEmpty()) {
+            require(command.version() == null, "Only a table with a PRIMARY KEY can have a version");
+            return null;
+        }
+        require(Set.copyOf(columns).size() == columns.size(), "The primary key names a column twice");
+        require(
+                columns.stream().map(Column::type).noneMatch(INEXACT_TYPES::contains),
+                "A primary key cannot have a REAL or DOUBLE column");
+        // Otherwise retention could remove a row and keep the one that it replaced, and a lookup could miss its
+        // replacement.
+        Stream.of(command.time(), command.key())
+                .filter(Objects::nonNull)
+                .forEach(name -> require(
+                        columns.contains(column(schema, name)),
+                        "%s is the table's time or key column, so it must be in the primary key".formatted(name)));
+        Column version = command.version() == null ? null : column(schema, command.version());
+        if (version == null) {
+            require(
+                    command.partitions() == 1,
+                    "Rows of different partitions have no order, so a primary key needs WITH (version = 'column'),"
+                            + " whose highest value wins, or else WITH (partitions = 1)");
+        } else {
+            require(!columns.contains(version), "The version cannot be part of the primary key");
+            require(
+                    Values.isIntegral(version.type()),
+                    "The version must be an INTEGER, BIGINT, DATE, TIMESTAMP or TIMESTAMPTZ");
+        }
+        requireNoSign(schema);
+        return new PrimaryKey(columns.stream().map(Column::fieldId).toList(), fieldId(version));
+    }
+
+    private static Schema withoutNulls(Schema schema, PrimaryKey key) {
+        List<Column> columns = schema.columns().stream()
+                .map(column -> key.uses(column.fieldId())
+                        ? new Column(column.fieldId(), column.name(), column.type(), false)
+                        : column)
+                .toList();
+        return new Schema(schema.version(), columns, schema.lastFieldId());
+    }
+
+    private static void requireNoSign(Schema schema) {
+        require(schema.find(Column.SIGN.name()).isEmpty(), "The name _sign is reserved in a table with a primary key");
     }
 
     /**
@@ -151,6 +211,9 @@ public final class Definitions {
         require(
                 column.fieldId() != table.timeFieldId() && column.fieldId() != table.keyFieldId(),
                 "%s is the table's time or key column, which orders its history".formatted(column.name()));
+        require(
+                table.primaryKey() == null || !table.primaryKey().uses(column.fieldId()),
+                "%s is part of the table's primary key, or its version".formatted(column.name()));
         return withColumns(
                 table,
                 table.schema().columns().stream()
@@ -196,6 +259,9 @@ public final class Definitions {
         Schema old = table.schema();
         int lastFieldId = columns.stream().mapToInt(Column::fieldId).reduce(old.lastFieldId(), Math::max);
         Schema next = schema(old.version() + 1, columns, lastFieldId);
+        if (table.primaryKey() != null) {
+            requireNoSign(next);
+        }
         return revise(table, table.name(), plus(table.schemas(), next), table.retentionMillis());
     }
 
@@ -237,7 +303,8 @@ public final class Definitions {
                 table.plainViews(),
                 table.floorCount(),
                 table.floorIsDue(),
-                table.dropped());
+                table.dropped(),
+                table.primaryKey());
     }
 
     private static TableDefinition withStages(
@@ -259,7 +326,8 @@ public final class Definitions {
                 table.plainViews(),
                 table.floorCount(),
                 table.floorIsDue(),
-                table.dropped());
+                table.dropped(),
+                table.primaryKey());
     }
 
     private static String objectName(String name) {

@@ -23,6 +23,7 @@ final class TableOptions {
     private int partitions = DEFAULT_PARTITIONS;
     private @Nullable String time;
     private @Nullable String key;
+    private @Nullable String version;
     private long retentionMillis;
 
     TableOptions(Tokens tokens) {
@@ -41,14 +42,17 @@ final class TableOptions {
             case "partitions" -> partitions = partitions();
             case "time" -> time = columnName();
             case "key" -> key = columnName();
+            case "version" -> version = columnName();
             case "retention" -> retentionMillis = retentionMillis(tokens);
-            default -> throw tokens.errorAt(start, "A table's options are partitions, time, key and retention");
+            default ->
+                throw tokens.errorAt(start, "A table's options are partitions, time, key, version and retention");
         }
         return option;
     }
 
-    Command create(String name, boolean ifNotExists, List<Column> columns) {
-        return new Command.CreateTable(name, ifNotExists, columns, partitions, time, key, retentionMillis);
+    Command create(String name, boolean ifNotExists, List<Column> columns, List<String> primaryKey) {
+        return new Command.CreateTable(
+                name, ifNotExists, columns, primaryKey, version, partitions, time, key, retentionMillis);
     }
 
     /** Reads an age such as {@code '90 days'} or {@code '12h'}. */

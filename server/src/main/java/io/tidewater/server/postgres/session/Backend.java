@@ -82,7 +82,9 @@ final class Backend {
         Access access = session.access();
         List<Token> at = cutToDescribe(sql.text());
         Translations.Known known =
-                isRead && at.isEmpty() ? translations.of(sql.text(), declaredOids) : new Translations.Known();
+                isRead && at.isEmpty() && !session.variables().changes()
+                        ? translations.of(sql.text(), declaredOids)
+                        : new Translations.Known();
         long version = version();
         if (known.description != null && known.version == version) {
             return known.description;
@@ -391,7 +393,8 @@ final class Backend {
                 variables.level(),
                 deadline.remainingMillis(),
                 variables.since(),
-                null);
+                null,
+                variables.changes());
     }
 
     private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {

@@ -49,6 +49,7 @@ final class Variables {
     private static final String AFTER = "tidewater.after";
     private static final String AT = "tidewater.at";
     private static final String SINCE = "tidewater.since";
+    private static final String CHANGES = "tidewater.changes";
     private static final String LEVEL = "tidewater.level";
     private static final String DIALECT = "tidewater.dialect";
     private static final String TIMEOUT = "statement_timeout";
@@ -68,6 +69,7 @@ final class Variables {
             Map.entry(AFTER, new Variable("", Variables::joinTokens)),
             Map.entry(AT, new Variable("", Variables::joinTokens)),
             Map.entry(SINCE, new Variable("", Variables::joinTokens)),
+            Map.entry(CHANGES, new Variable("off", Variables::checkSwitch)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
             Map.entry(DIALECT, new Variable("postgres", Variables::checkDialect)),
@@ -111,6 +113,7 @@ final class Variables {
     private final List<Token> after;
     private final List<Token> at;
     private final List<Token> since;
+    private final boolean changes;
     private final Level level;
     private final int timeoutMillis;
 
@@ -120,6 +123,7 @@ final class Variables {
         after = read(AFTER, Variables::tokens, before, Variables::after);
         at = readsAtDurable() ? List.of() : read(AT, Variables::tokens, before, Variables::at);
         since = read(SINCE, Variables::tokens, before, Variables::since);
+        changes = read(CHANGES, "on"::equals, before, Variables::changes);
         level = read(LEVEL, Level::parse, before, Variables::level);
         timeoutMillis = read(TIMEOUT, Variables::limitMillis, before, Variables::timeoutMillis);
     }
@@ -198,6 +202,10 @@ final class Variables {
 
     List<Token> since() {
         return since;
+    }
+
+    boolean changes() {
+        return changes;
     }
 
     Level level() {

@@ -1,0 +1,95 @@
+package io.tidewater.sql.resolve;
+
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The same as {@link DeadRows#select}, in Java, for rows that are few. It saves a lookup a run of DuckDB. */
+final class Winners {
+    private final Map<Integer, Values> byField = new HashMap<>();
+    private final DeadRows dead;
+    private final int rowCount;
+
+    /** @param batches they match {@code stored} by order, and have all of each key's rows */
+    Winners(DeadRows dead, List<Column> stored, List<ColumnBatch> batches) {
+        this.dead = dead;
+        this.rowCount = batches.stream().mapToInt(ColumnBatch::rowCount).sum();
+        for (int index = 0; index < stored.size(); index++) {
+            Values values = new Values(false).reset(stored.get(index).type());
+            values.reserve(rowCount);
+            for (ColumnBatch batch : batches) {
+                values.add(batch.column(index), 0, batch.rowCount());
+            }
+            byField.put(stored.get(index).fieldId(), values);
+        }
+    }
+
+    /** The live rows, or the changes, in at most one batch. */
+    List<ColumnBatch> select(List<Column> wanted) {
+        Comparator<Integer> byKey = orderBy(dead.key());
+        List<Integer> sorted = IntStream.range(0, rowCount)
+                .boxed()
+                .sorted(byKey.thenComparing(orderBy(dead.rank()).reversed()))
+                .toList();
+        IntPredicate isNew = newRows();
+        int[] rows = new int[rowCount];
+        int count = 0;
+        // Whether this key's winner is new, and the row that it has replaced, if any, is still to come.
+        boolean replaces = false;
+        for (int index = 0; index < rowCount; index++) {
+            int row = sorted.get(index);
+            if (index == 0 || byKey.compare(sorted.get(index - 1), row) != 0) {
+                replaces = isNew.test(row);
+                if (replaces) {
+                    rows[count++] = row;
+                }
+            } else if (replaces && !isNew.test(row)) {
+                rows[count++] = row;
+                replaces = false;
+            }
+        }
+        BatchBuilder batch = new BatchBuilder(wanted);
+        for (int index = 0; index < wanted.size(); index++) {
+            if (wanted.get(index).equals(Column.SIGN)) {
+                Arrays.stream(rows, 0, count)
+                        .map(row -> isNew.test(row) ? 1 : -1)
+                        .forEach(batch.column(index)::addInt);
+            } else {
+                valuesOf(wanted.get(index)).copyTo(batch.column(index), rows, count);
+            }
+        }
+        return count == 0 ? List.of() : List.of(batch.build());
+    }
+
+    private IntPredicate newRows() {
+        PositionRanges added = dead.added();
+        long[] partitions = valuesOf(Column.PARTITION).words;
+        long[] positions = valuesOf(Column.POSITION).words;
+        return row -> added == null || added.contains((int) partitions[row], positions[row]);
+    }
+
+    /** It is SQL's order for whole numbers and times. For other types it only puts equal values together. */
+    private Comparator<Integer> orderBy(List<Column> columns) {
+        return columns.stream()
+                .map(this::valuesOf)
+                .<Comparator<Integer>>map(values -> Values.isBinary(values.type)
+                        ? (left, right) -> values.compareSpans(values.words[left], values.words[right])
+                        : Comparator.comparingLong(row -> values.words[row]))
+                .reduce(Comparator::thenComparing)
+                .orElseThrow();
+    }
+
+    private Values valuesOf(Column column) {
+        return Objects.requireNonNull(byField.get(column.fieldId()));
+    }
+}
