@@ -5,7 +5,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.trip.Errand;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.tree.Expr;
@@ -58,8 +58,8 @@ public final class LiveSearches implements Searches {
     }
 
     @Override
-    public @Nullable Errand<?, ?> errand(Searches.Read read) {
-        return LiveScans.isAsStored(read.table(), read.columns()) ? stored.errand(read) : null;
+    public @Nullable ReadRequest<?, ?> batchRequest(Searches.Read read) {
+        return LiveScans.isAsStored(read.table(), read.columns()) ? stored.batchRequest(read) : null;
     }
 
     /** An index applies only the filters on columns that it is asked for, so those follow the key's. */

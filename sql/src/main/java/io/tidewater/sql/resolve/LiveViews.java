@@ -5,7 +5,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.trip.Errand;
+import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.sql.extension.Views;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class LiveViews implements Views {
     }
 
     @Override
-    public @Nullable Errand<?, ?> errand(Views.Read read) {
-        return LiveScans.isAsStored(read.table(), read.plan().tableColumns()) ? stored.errand(read) : null;
+    public @Nullable ReadRequest<?, ?> batchRequest(Views.Read read) {
+        return LiveScans.isAsStored(read.table(), read.plan().tableColumns()) ? stored.batchRequest(read) : null;
     }
 }
