@@ -19,7 +19,6 @@ import pytest
 from conftest import ROOT, Cluster, free_ports
 
 RESOURCES = ROOT / "sql/src/main/resources/io/tidewater/sql"
-CASES = Path(__file__).with_name("postgres_dialect.sql")
 MAX_TUPLES = 120
 THREADS = 4
 
@@ -125,8 +124,8 @@ def is_close(want: Any, got: Any, digits: int = 12) -> bool:
     return bool(want == got)
 
 
-def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | None, got_oid: int) -> bool:
-    """A quotient has a DOUBLE's digits, and an array arrives as JSON."""
+def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | None) -> bool:
+    """Only floats may be close, and an array arrives as JSON."""
     if want is None or got is None or want == got:
         return want == got
     kind = psycopg.postgres.types[oid]
@@ -143,7 +142,7 @@ def is_same(real: psycopg.Connection, oid: int, want: str | None, got: str | Non
             is_near, spelled = ask(real, close).rows[0]
             return is_near == "t" and (spelled or "").split(".")[0] == want.split(".")[0]
         if kind.name in {"int2", "int4", "int8", "numeric", "float4", "float8"}:
-            is_exact = not kind.name.startswith("float") and got_oid != psycopg.postgres.types["float8"].oid
+            is_exact = not kind.name.startswith("float")
             digits = 6 if kind.name == "float4" else 12
             return Decimal(want) == Decimal(got) if is_exact else is_close(float(want), float(got), digits)
     except (ValueError, ArithmeticError, RefusedError):
@@ -157,7 +156,7 @@ def differences(real: psycopg.Connection, want: Result, got: Result) -> list[str
     return [
         f"{wanted} but {given}"
         for wanted, given in zip(want.rows, got.rows, strict=True)
-        if not all(map(is_same, itertools.repeat(real), want.types, wanted, given, got.types))
+        if not all(map(is_same, itertools.repeat(real), want.types, wanted, given))
     ]
 
 
@@ -293,9 +292,58 @@ def test_aggregates_and_windows(real: psycopg.Connection, port: psycopg.Connecti
     assert compared > 400
 
 
-def statements() -> Iterator[str]:
+def test_numeric_digits(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    """Spelled alike, so that the scales count too."""
+    chance = random.Random(1)
+
+    def number() -> str:
+        digits = chance.choice([-1, 1]) * chance.randrange(1, 10 ** chance.randrange(1, 20))
+        return quote(f"{Decimal(digits).scaleb(-chance.randrange(14)):f}")
+
+    rows = [(number(), number()) for _ in range(1000)]
+    for form in ("A / B", "A / B * (B / 3) - A % B", "sqrt(abs(A))", "A ^ (n % 12 - 4)", "round(A / B, n % 30 - 5)"):
+        call = form.replace("A", "a0::numeric").replace("B", "a1::numeric")
+        for item in (
+            call,
+            *(f"{name}(round(({call}) % 1e6, 9)) OVER (PARTITION BY n / 4)" for name in ("avg", "stddev")),
+        ):
+            sql = over(item, rows, "ORDER BY 1, n")
+            assert ask(port, sql) == ask(real, sql), item
+
+
+@pytest.mark.parametrize("mark", ["%t", "%b"])
+def test_numeric_parameters(real: psycopg.Connection, port: psycopg.Connection, mark: str) -> None:
+    for item in (
+        "n / ?",
+        "? / d",
+        "d * ? / 7",
+        "d / 3 > ?",
+        "avg(n) OVER () - ?",
+        "coalesce(nullif(d, d) / 3, ?)",
+        "? / ?",
+        "coalesce(sum(nullif(d, d)), ?)",
+        "(ARRAY[sum(d), ?::numeric])[2]",
+    ):
+        sql = f"SELECT {item.replace('?', mark)} FROM (VALUES (1, 1.25)) q(n, d)"
+        for value in (Decimal(3), Decimal("0.007"), 3, 0.7, None, "3" if mark == "%t" else 0.5):
+            values = [value] * item.count("?")
+            if len(values) == 1 or isinstance(value, Decimal):
+                want, got = (each.execute(sql, values, binary=mark == "%b").fetchall() for each in (real, port))
+                assert got == want, (item, value)
+    for long in ("1." + "0" * 40 + "1", "1" * 40):
+        with pytest.raises(psycopg.Error, match="38 digits"):
+            port.execute(f"SELECT 1.0 = {mark}", [Decimal(long)])
+
+
+def test_expected_failure_a_subquery_forgets_a_scale(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    sql = "SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) halves"
+    assert ask(real, sql).rows == [["1.66666666666666666667"]]
+    assert ask(port, sql).rows == [["1.6666666666666667"]]
+
+
+def statements(file: str) -> Iterator[str]:
     """Each line of the file, with one statement for each choice among {{a|b}}."""
-    for line in CASES.read_text().splitlines():
+    for line in Path(__file__).with_name(file).read_text().splitlines():
         if line and not line.startswith("--"):
             parts = [
                 part.split("|") if index % 2 else [part] for index, part in enumerate(re.split(r"\{\{(.*?)}}", line))
@@ -303,9 +351,10 @@ def statements() -> Iterator[str]:
             yield from map("".join, itertools.product(*parts))
 
 
-def test_statements(real: psycopg.Connection, port: psycopg.Connection) -> None:
+@pytest.mark.parametrize("file", ["postgres_dialect.sql", "postgres_numeric.sql"])
+def test_statements(real: psycopg.Connection, port: psycopg.Connection, file: str) -> None:
     wrong = []
-    for line in statements():
+    for line in statements(file):
         sql = line.removeprefix("REFUSED ").removeprefix("FAILS ")
         if line.startswith("FAILS "):
             wrong += [f"{sql}: no error"] if answers(real, sql) or answers(port, sql) else []

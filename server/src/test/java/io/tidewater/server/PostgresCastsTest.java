@@ -14,7 +14,6 @@ import java.sql.Connection;
 import java.sql.Date;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.OffsetDateTime;
@@ -55,16 +54,12 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
-    void aNumericMayHaveMoreDigitsThanADecimal() throws SQLException {
+    void aNumericWithMoreDigitsThanADecimalIsRefused() throws SQLException {
         try (Connection prepared = open(2, "prepareThreshold=-1");
                 PreparedStatement select = prepared.prepareStatement("SELECT 2 * ?::numeric")) {
             for (String digits : List.of("0." + "3".repeat(45), "1" + "0".repeat(39) + "1")) {
                 select.setBigDecimal(1, new BigDecimal(digits));
-                try (ResultSet result = select.executeQuery()) {
-                    result.next();
-                    assertThat(result.getBigDecimal(1))
-                            .isEqualByComparingTo(BigDecimal.valueOf(2 * Double.parseDouble(digits)));
-                }
+                assertThat(stateOf(select::executeQuery)).isEqualTo("22003");
             }
         }
     }

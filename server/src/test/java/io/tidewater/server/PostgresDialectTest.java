@@ -86,7 +86,7 @@ class PostgresDialectTest extends PostgresFixture {
             select.setObject(4, "20", Types.OTHER);
             select.setDouble(5, 1);
             select.setBigDecimal(6, BigDecimal.TWO);
-            assertThat(rows(select.executeQuery())).containsExactly("3|3.5|3|2|0.5");
+            assertThat(rows(select.executeQuery())).containsExactly("3|3.5000000000000000|3|2|0.5");
         }
     }
 

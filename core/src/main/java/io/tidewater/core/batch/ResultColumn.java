@@ -14,6 +14,9 @@ public record ResultColumn(String name, String sqlType, ColumnType carrier, bool
     /** Of a parameter whose place does not tell its type. */
     public static final String UNKNOWN_TYPE = "UNKNOWN";
 
+    /** Of a result in PostgreSQL's dialect that is the text of a {@code numeric}. */
+    public static final String NUMERIC_TEXT = "UNION(pg_numeric VARCHAR)";
+
     public static ResultColumn of(String name, ColumnType type) {
         return new ResultColumn(name, type.toString(), type, false);
     }

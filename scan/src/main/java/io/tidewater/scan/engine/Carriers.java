@@ -11,6 +11,9 @@ public final class Carriers {
     private Carriers() {}
 
     public static String toCarrier(String value, ResultColumn column) {
+        if (column.sqlType().equals(ResultColumn.NUMERIC_TEXT)) {
+            return "union_extract(%s, 'pg_numeric')".formatted(value);
+        }
         return isHugeInteger(column)
                 ? value
                 : "CAST(%s AS %s)".formatted(column.json() ? "to_json(" + value + ")" : value, column.carrier());

@@ -28,6 +28,7 @@ final class Dialects {
             Function<String, Optional<Translator.Table>> tables,
             Function<Query, Optional<SqlDialect>> views,
             boolean isDescribed,
+            boolean isShown,
             Consumer<Query> binding)
             implements Translator.Catalog {
         @Override
@@ -68,6 +69,7 @@ final class Dialects {
                 name -> Optional.ofNullable(sources.get(name)).map(source -> tableOf(source, deadline)),
                 statement::dialectOfView,
                 isDescribed,
+                true,
                 binding);
         return translator.translate(statement.query(), statement.dialect(), catalog, targets, deadline);
     }
@@ -107,7 +109,7 @@ final class Dialects {
         };
         return new Translator.Defined(
                 written.withBody(((Select) written.body()).withFrom(rows)),
-                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), false, binding));
+                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), false, false, binding));
     }
 
     private static Translator.Stored stored(List<Column> fields) {

@@ -20,6 +20,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks a statement's blocks and relations, and gives each expression the columns that it can see. */
 final class Blocks {
-    record Block(Query query, Columns columns) {}
+    /** @param items the values of a SELECT's items, if it is one */
+    record Block(Query query, Columns columns, List<Term> items) {
+        Block(Query query, Columns columns) {
+            this(query, columns, List.of());
+        }
+    }
 
     private record From(Relation relation, Columns columns) {}
 
@@ -73,7 +79,7 @@ final class Blocks {
                                 .toList(),
                         outer);
         };
-        return new Block(block.query().withCtes(translated), block.columns());
+        return new Block(block.query().withCtes(translated), block.columns(), block.items());
     }
 
     /** The query, ready for its columns to be cast to these types. */
@@ -83,16 +89,24 @@ final class Blocks {
                 || block.columns().list().size() != types.size()) {
             return block.query();
         }
+        boolean hasStars = block.items().stream().anyMatch(item -> hasStar(item.expr()));
+        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms);
         List<Item> items = new ArrayList<>();
         for (Column column : block.columns().list()) {
             Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);
+            if (!hasStars
+                    && source.body() instanceof Select select
+                    && ShownNumerics.isText(select.items().get(items.size()))) {
+                value = new Numerics(terms)
+                        .of(terms.fill("union_extract($1, 'pg_numeric')", value).withType("TEXT"));
+            }
             items.add(Item.of(new Conversions(terms)
                     .beforeStoring(value, types.get(items.size()))
                     .expr()));
         }
         return items.stream().allMatch(item -> item.value() instanceof Expr.Positional)
                 ? block.query()
-                : Query.of(Select.of(items, new Relation.Derived(block.query(), Relation.Alias.of("inserted")), null));
+                : Query.of(Select.of(items, new Relation.Derived(source, Relation.Alias.of("inserted")), null));
     }
 
     private Query.Cte cte(Query.Cte cte, @Nullable Namespace outer) {
@@ -199,6 +213,8 @@ final class Blocks {
         From from = relation(written.from(), outer);
         Namespace names = new Namespace(from.columns(), outer);
         Select select = dialect == SqlDialect.POSTGRES ? withNamesAsMeant(query, written, names) : written;
+        expressions.noteGroupKeys(select, names);
+        Exprs.conjuncts(select.where()).forEach(expressions::noteFilter);
         List<Item> items = new ArrayList<>();
         List<Term> values = new ArrayList<>();
         for (Item item : select.items()) {
@@ -221,7 +237,8 @@ final class Blocks {
                 .toList();
         return new Block(
                 new Query(List.of(), translated, keys, query.limit().map(translate)),
-                new Columns(() -> outputs(translated, values, names)));
+                new Columns(() -> outputs(translated, values, names)),
+                values);
     }
 
     private Select withNamesAsMeant(Query query, Select written, Namespace names) {
@@ -290,11 +307,12 @@ final class Blocks {
                 && !(hasStars && ordinal.isPresent())
                 && items.stream().allMatch(item -> !hasStar(item.value()) || isPlainStar(item.value()))
                 && (expressions.isNeverNull(value, names) || isCompared(written, select.where()));
+        Term sorted = own.digits() != null && select.distinctOn() == null ? new Numerics(terms).sortKey(own) : own;
         // By its number, a key cannot be taken for a label that is named after one of its columns.
         boolean isNumbered =
                 place >= 0 && !hasStars && !(key.value() instanceof Expr.Name) && select.distinctOn() == null;
         return new Order(
-                isNumbered ? Expr.Literal.of(place + 1L) : own.expr(),
+                isNumbered ? Expr.Literal.of(place + 1L) : sorted.expr(),
                 key.descending(),
                 key.nullsFirst() && !hasNoNulls);
     }
@@ -408,12 +426,20 @@ final class Blocks {
 
     private From values(Relation.Values values, Namespace names) {
         List<List<Term>> rows = values.rows().stream()
-                .map(row -> row.stream()
+                .<List<Term>>map(row -> new ArrayList<>(row.stream()
                         .map(value -> expressions.translate(value, names))
-                        .toList())
+                        .toList()))
                 .toList();
-        Columns columns = new Columns(() -> IntStream.range(
-                        0, rows.stream().mapToInt(List::size).min().orElse(0))
+        int width = rows.stream().mapToInt(List::size).min().orElse(0);
+        IntStream.range(0, dialect == SqlDialect.POSTGRES && rows.size() > 1 ? width : 0)
+                .forEach(index -> {
+                    Iterator<Term> scaled = new Conversions(terms)
+                            .inOneColumn(
+                                    rows.stream().map(row -> row.get(index)).toList())
+                            .iterator();
+                    rows.forEach(row -> row.set(index, scaled.next()));
+                });
+        Columns columns = new Columns(() -> IntStream.range(0, width)
                 .mapToObj(index -> new Column(
                         "col" + index,
                         terms.anyOf(rows.stream().map(row -> row.get(index)).toList())))
@@ -462,6 +488,10 @@ final class Blocks {
         From right = relation(join.right(), new Namespace(left.columns(), outer));
         Columns both = new Columns(
                 () -> joined(join, left.columns().list(), right.columns().list()));
+        if (join.type() == Relation.Join.Type.FULL) {
+            // Listing them refuses a column that DuckDB would round.
+            both.list();
+        }
         Namespace names = new Namespace(both, outer);
         Expr on = Exprs.mapNullable(
                 join.on(), condition -> expressions.translate(condition, names).expr());
@@ -493,7 +523,16 @@ final class Blocks {
                 }
                 rest.set(rest.indexOf(other), other.hidden());
                 Term merged = switch (join.type()) {
-                    case FULL -> terms.anyOf(List.of(column.value(), other.value()));
+                    case FULL -> {
+                        List<Term> sides = List.of(column.value(), other.value());
+                        if (dialect == SqlDialect.POSTGRES
+                                && !new Conversions(terms)
+                                        .withCommonScale(sides)
+                                        .equals(sides)) {
+                            throw SqlErrors.notAsInPostgres("FULL JOIN USING wide decimals of two scales", "use ON");
+                        }
+                        yield terms.anyOf(sides);
+                    }
                     case RIGHT -> other.value();
                     default -> column.value();
                 };

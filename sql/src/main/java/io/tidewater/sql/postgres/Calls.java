@@ -8,6 +8,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,19 +16,20 @@ import java.util.stream.Stream;
 
 /** The rules for functions and operators that do not fit {@link Overloads}: those with any number of operands, and aggregates. */
 final class Calls {
-    /** With more places, a product of {@link Conversions#ANY_SCALE} would soon overflow. */
+    /** With more places, a product of DECIMALs would soon overflow. */
     private static final int MAX_PRODUCT_SCALE = 24;
 
-    private static final int MAX_EXACT_SCALE = 12;
-
+    private static final Pattern STATISTIC = Pattern.compile("avg|stddev(_pop|_samp)?|variance|var_(pop|samp)");
     private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9]\\d?)\\$)?(.?)");
 
     private final Terms terms;
     private final Conversions conversions;
+    private final Numerics numerics;
 
     Calls(Terms terms) {
         this.terms = terms;
         conversions = new Conversions(terms);
+        numerics = new Numerics(terms);
     }
 
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
@@ -42,10 +44,18 @@ final class Calls {
                         .anyMatch(argument -> !argument.name().isEmpty())) {
             return plain;
         }
+        Optional<Term> exact = numerics.call(call.name(), operands);
+        if (exact.isPresent()) {
+            return exact.get();
+        }
         return switch (call.name()) {
+            case "list_value" -> call(call, conversions.inOneColumn(operands));
             case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
             case "row" -> plain.asRowOf(operands);
-            case "greatest", "least" -> terms.asNumberOf(call(call, conversions.withCommonScale(operands)), operands);
+            case "greatest", "least" ->
+                Numerics.varyAsChoices(operands)
+                        ? numerics.extreme(operands, texts -> call(call, texts))
+                        : terms.asNumberOf(call(call, conversions.withCommonScale(operands)), operands);
             case "abs", "@" -> terms.asNumberOf(plain, operands);
             case "nullif" -> operands.size() == 2 ? nullIf(plain, operands) : plain;
             case "json_object", "to_json", "row_to_json", "array_to_json" ->
@@ -83,11 +93,12 @@ final class Calls {
         int filter = call.arguments().size() + call.orderBy().size();
         for (int index = 0; index < call.arguments().size() && call.filter() != null; index++) {
             Term value = operands.get(index);
-            if (!value.traits().isConstant() && value.expr().contains(node -> Exprs.isCall(node, "//"))) {
-                guarded.set(
-                        index,
-                        terms.fill("CASE WHEN $1 THEN $2 END", operands.get(filter), value)
-                                .withKind(value::kind));
+            if (!value.traits().isConstant()
+                    && value.expr().contains(node -> Exprs.isCall(node, "//") || Exprs.isCall(node, "pg_numeric"))) {
+                Term digits = value.digits();
+                Term kept =
+                        terms.fill("CASE WHEN $1 THEN $2 END", operands.get(filter), digits == null ? value : digits);
+                guarded.set(index, digits == null ? kept.withKind(value::kind) : numerics.of(kept));
             }
         }
         return guarded;
@@ -114,6 +125,40 @@ final class Calls {
                 placed.apply(new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),
                 operands);
         Term own = named.apply(call.name());
+        if (call.arguments().size() == 3 && List.of("lag", "lead").contains(call.name())) {
+            // DuckDB casts the default to the value's type.
+            List<Term> both = conversions.withCommonScale(List.of(operands.getFirst(), operands.get(2)));
+            if (Terms.common(both).isNumber()) {
+                List<Term> changed = new ArrayList<>(operands);
+                changed.set(0, terms.fill("CASE WHEN true THEN $1 ELSE $2 END", both));
+                return terms.asNumberOf(terms.over(placed.apply(withOperands(call, changed)), changed), both);
+            }
+        }
+        boolean isStatistic = STATISTIC.matcher(call.name()).matches();
+        if (call.arguments().size() == 1
+                && (isStatistic || List.of("sum", "min", "max").contains(call.name()))) {
+            Term value = operands.getFirst();
+            if (call.name().equals("sum") && value.kind() == Kind.FLOAT4) {
+                return terms.cast(own, "REAL");
+            }
+            if (isStatistic ? terms.require(value).compareTo(Kind.NUMERIC) <= 0 : value.digits() != null) {
+                return numerics.aggregate(
+                        call.name(),
+                        call.distinct(),
+                        value,
+                        (name, argument) -> terms.over(
+                                placed.apply(new Expr.Call(
+                                        name,
+                                        List.of(Item.of(argument.expr())),
+                                        call.distinct(),
+                                        call.orderBy(),
+                                        call.filter())),
+                                Stream.concat(
+                                                Stream.of(argument),
+                                                operands.stream().skip(1))
+                                        .toList()));
+            }
+        }
         return switch (call.name()) {
             // Where the values have no spread, DuckDB gives NaN.
             case "corr" ->
@@ -143,8 +188,6 @@ final class Calls {
                     case FLOAT4, FLOAT8 -> first.kind();
                     default -> term.kind();
                 };
-            case "avg", "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp" ->
-                first.kind().compareTo(Kind.NUMERIC) <= 0 ? Kind.NUMERIC : term.kind();
             case "min", "max", "any_value", "first_value", "last_value", "nth_value", "lag", "lead" ->
                 first.kind().isNumber() && Kind.of(term.sqlType()) != Kind.ARRAY ? first.kind() : term.kind();
             case "ntile" -> Kind.INT4;
@@ -166,19 +209,15 @@ final class Calls {
         if (!kind.isNumber()) {
             return Overloads.apply(call.name(), operands, terms).orElseGet(() -> call(call, operands));
         }
-        int places =
-                divides && kind == Kind.NUMERIC ? Math.max(Conversions.scaleOf(left), Conversions.scaleOf(right)) : 0;
-        if (places > 0 && places <= MAX_EXACT_SCALE && isExact(left) && isExact(right)) {
-            // A DOUBLE holds whole numbers exactly, so only the quotient is rounded: 0.3 / 0.1 is 3.
-            return terms.fill("$1 // $2", shifted(left, places), shifted(right, places))
-                    .withKind(kind);
+        if (kind == Kind.NUMERIC && (divides || !fitsDecimal(call, left, right))) {
+            return numerics.arithmetic(call.name(), left, right);
         }
-        if (kind == Kind.FLOAT4
-                && Stream.of(left, right).anyMatch(side -> side.kind().compareTo(Kind.NUMERIC) <= 0)) {
+        boolean widens = kind == Kind.FLOAT4
+                && Stream.of(left, right).anyMatch(side -> side.kind().compareTo(Kind.NUMERIC) <= 0);
+        left = numerics.besideFloat(left);
+        right = numerics.besideFloat(right);
+        if (widens || (divides && kind == Kind.FLOAT8)) {
             kind = Kind.FLOAT8;
-            left = terms.cast(left, "DOUBLE");
-        } else if ((divides && !kind.isWhole() && kind != Kind.FLOAT4)
-                || (call.name().equals("*") && kind == Kind.NUMERIC && overflows(left, right))) {
             left = terms.cast(left, "DOUBLE");
         }
         // DuckDB's // divides in its operands' type, and fails on a zero.
@@ -194,22 +233,31 @@ final class Calls {
         };
     }
 
-    private boolean isExact(Term value) {
-        return value.kind().isWhole()
-                || (value.kind() == Kind.NUMERIC && value.sqlType().matches("DECIMAL.*|.*INT(EGER)?"));
-    }
-
-    private Term shifted(Term value, int places) {
-        String product = "CAST($1 AS DOUBLE) * 1e" + places;
-        return terms.fill(Conversions.scaleOf(value) == 0 ? product : "round(%s)".formatted(product), value);
-    }
-
-    private static boolean overflows(Term left, Term right) {
-        return Conversions.scaleOf(left) + Conversions.scaleOf(right) > MAX_PRODUCT_SCALE;
+    /** DuckDB takes the remainder of wide decimals as a DOUBLE, and cannot multiply by a string. */
+    private boolean fitsDecimal(Expr.Call call, Term left, Term right) {
+        return !left.isPadded()
+                && !right.isPadded()
+                && switch (call.name()) {
+                    case "*" ->
+                        left.kind() != Kind.UNKNOWN
+                                && right.kind() != Kind.UNKNOWN
+                                && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
+                    case "%", "mod" ->
+                        !left.sqlType().equals(Term.NO_TYPE)
+                                && !right.sqlType().equals(Term.NO_TYPE)
+                                && !call(call, List.of(left, right)).sqlType().equals("DOUBLE");
+                    default -> true;
+                };
     }
 
     /** It has the type of its first operand, but compares the two as {@code =} does. */
     private Term nullIf(Term plain, List<Term> operands) {
+        if (Numerics.vary(operands)) {
+            return numerics.of(terms.fill(
+                    "CASE WHEN $2 = 0 THEN NULL ELSE $1 END",
+                    numerics.digits(operands.getFirst()),
+                    numerics.compare(operands.getFirst(), operands.getLast())));
+        }
         List<Term> compared = conversions.comparable(operands);
         return compared.equals(operands)
                 ? terms.asNumberOf(plain, operands)

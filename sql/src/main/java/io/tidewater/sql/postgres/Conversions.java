@@ -10,16 +10,15 @@ import java.util.regex.Pattern;
 
 /** PostgreSQL's casts. The port reads a string that is cast, so here it is left alone. */
 final class Conversions {
-    /** What stands for a {@code numeric} whose scale only its value tells. */
-    static final String ANY_SCALE = "DECIMAL(38,18)";
-
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?");
 
     private final Terms terms;
+    private final Numerics numerics;
 
     Conversions(Terms terms) {
         this.terms = terms;
+        numerics = new Numerics(terms);
     }
 
     Term cast(Term value, String type) {
@@ -34,8 +33,8 @@ final class Conversions {
                 type.equalsIgnoreCase("decimal") || type.equalsIgnoreCase("numeric")
                         ? toNumeric(value)
                         : terms.cast(size < 0 ? value : digits(value), type);
-            // DuckDB rounds a DOUBLE's half to the even number.
-            case INT4, INT8 -> terms.cast(isInexact(value) ? terms.fill("round($1)", value) : value, type);
+            case INT4, INT8 -> terms.cast(whole(value), type);
+            case FLOAT4, FLOAT8 -> terms.cast(value.orDigits(), type);
             case TEXT -> {
                 Term text = terms.cast(toText(value), "TEXT");
                 yield size < 0
@@ -64,7 +63,10 @@ final class Conversions {
             case ARRAY -> {
                 if (type.matches("(?i)(decimal|numeric)\\[]")) {
                     // Its elements keep their scales if they have any.
-                    yield value.sqlType().startsWith("DECIMAL") ? value : terms.cast(value, ANY_SCALE + "[]");
+                    if (value.sqlType().matches("(DOUBLE|FLOAT|REAL|TEXT|VARCHAR).*")) {
+                        throw SqlErrors.notAsInPostgres("A cast of floats or text to numeric[]", "give a scale");
+                    }
+                    yield value.sqlType().startsWith("DECIMAL") ? value : terms.cast(value, "DECIMAL(38,18)[]");
                 }
                 yield terms.cast(value, type);
             }
@@ -72,13 +74,12 @@ final class Conversions {
         };
     }
 
-    /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floating point differs. */
+    /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floats and computed digits differ. */
     Term beforeStoring(Term value, String type) {
-        boolean isFloating = value.kind() == Kind.FLOAT4
-                || value.kind() == Kind.FLOAT8
-                || (value.kind() == Kind.NUMERIC && isInexact(value));
+        boolean isFloating = value.kind() == Kind.FLOAT4 || value.kind() == Kind.FLOAT8 || value.isPadded();
         return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
-            case INT4, INT8 -> isInexact(value) ? terms.fill("round($1)", value) : value;
+            case INT4, INT8 -> whole(value);
+            case FLOAT4, FLOAT8 -> value.orDigits();
             case NUMERIC -> digits(value);
             case TEXT -> toText(value);
             default -> value;
@@ -102,18 +103,30 @@ final class Conversions {
             // With fewer digits, DuckDB would compute in 64 bits and overflow.
             return terms.cast(value, value.sqlType().equals("HUGEINT") ? "DECIMAL(38,0)" : "DECIMAL(19,0)");
         }
-        return kind == Kind.NUMERIC && !isInexact(value) ? value : terms.cast(digits(value), ANY_SCALE);
+        return switch (kind) {
+            case NUMERIC -> value;
+            case FLOAT4, FLOAT8 -> numerics.ofFloat(digits(value));
+            default ->
+                value.expr().equals(Expr.Literal.NULL)
+                        ? terms.cast(value, "DECIMAL(19,0)")
+                        : numerics.ofText(terms.cast(value, "TEXT"));
+        };
+    }
+
+    private Term whole(Term value) {
+        return numerics.call("round", List.of(value)).orElse(value);
     }
 
     /** The value, or for one in floating point the digits that PostgreSQL keeps of it. */
     private Term digits(Term value) {
         Kind kind = terms.require(value);
+        if (value.digits() != null) {
+            return numerics.digits(value);
+        }
         if (kind == Kind.FLOAT4) {
             return terms.fill("printf('%.6g', CAST($1 AS DOUBLE))", value);
         }
-        return kind == Kind.FLOAT8 || isInexact(value)
-                ? terms.fill("printf('%.15g', CAST($1 AS DOUBLE))", value)
-                : value;
+        return kind == Kind.FLOAT8 ? terms.fill("printf('%.15g', CAST($1 AS DOUBLE))", value) : value;
     }
 
     /** The value, or its text if DuckDB would spell it otherwise. */
@@ -123,14 +136,7 @@ final class Conversions {
             case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
             case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
-            case NUMERIC -> {
-                if (isInexact(value)) {
-                    yield terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
-                }
-                yield value.sqlType().equals(ANY_SCALE)
-                        ? terms.fill("rtrim(rtrim(CAST($1 AS TEXT), '0'), '.')", value)
-                        : value;
-            }
+            case NUMERIC -> value.isPadded() ? numerics.digits(value) : value;
             case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
             case OTHER -> {
                 if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {
@@ -143,7 +149,8 @@ final class Conversions {
     }
 
     /** A REAL meets any other number as a DOUBLE, where DuckDB would round that number to a REAL. */
-    List<Term> comparable(List<Term> operands) {
+    List<Term> comparable(List<Term> given) {
+        List<Term> operands = besideFloats(given);
         boolean hasReal = operands.stream()
                 .anyMatch(operand -> (!operand.traits().isConstant() || operand.expr() instanceof Expr.Cast)
                         && operand.kind() == Kind.FLOAT4);
@@ -152,6 +159,14 @@ final class Conversions {
                         .map(operand -> operand.kind() == Kind.FLOAT4 ? terms.cast(operand, "DOUBLE") : operand)
                         .toList()
                 : operands;
+    }
+
+    /** If one is a float, computed digits become one without passing through a DECIMAL. */
+    List<Term> besideFloats(List<Term> values) {
+        return values.stream().anyMatch(value -> value.digits() != null)
+                        && values.stream().anyMatch(value -> value.kind() == Kind.FLOAT4 || value.kind() == Kind.FLOAT8)
+                ? values.stream().map(numerics::besideFloat).toList()
+                : values;
     }
 
     /** The value, or its text if DuckDB would spell it otherwise in JSON. */
@@ -173,10 +188,18 @@ final class Conversions {
     }
 
     /** Where DuckDB takes one of several decimals, and their digits pass 38, it would round those with more places. */
-    List<Term> withCommonScale(List<Term> values) {
-        if (Terms.common(values) != Kind.NUMERIC) {
-            return values;
+    List<Term> withCommonScale(List<Term> given) {
+        if (Terms.common(given) != Kind.NUMERIC) {
+            return given;
         }
+        // A constant such as 1e30 would make all of them DOUBLEs, and a parameter's scale is not known.
+        boolean hasWide = given.stream().anyMatch(value -> value.sqlType().startsWith("DECIMAL(38,"));
+        List<Term> values = given.stream()
+                .map(value ->
+                        (value.isPadded() && value.sqlType().equals("DOUBLE")) || (hasWide && value.hasOpenScale())
+                                ? numerics.of(numerics.digits(value))
+                                : value)
+                .toList();
         int scale = values.stream().mapToInt(Conversions::scaleOf).max().orElse(0);
         return values.stream()
                 .map(value -> value.kind() == Kind.NUMERIC
@@ -186,6 +209,19 @@ final class Conversions {
                         ? terms.cast(value, "DECIMAL(38,%d)".formatted(scale))
                         : value)
                 .toList();
+    }
+
+    /** The same for a list that may be long. Short constants fit together, and are spared the search for their types. */
+    List<Term> inOneColumn(List<Term> values) {
+        return values.stream()
+                        .allMatch(value -> value.expr() instanceof Expr.Parameter
+                                || (value.expr() instanceof Expr.Cast cast
+                                        && (cast.orNull() || Kind.of(cast.type()) != Kind.NUMERIC))
+                                || (value.expr() instanceof Expr.Literal literal
+                                        && (value.string() != null
+                                                || literal.text().length() < 20)))
+                ? values
+                : withCommonScale(values);
     }
 
     /** 0 for all but decimals. */
@@ -199,9 +235,11 @@ final class Conversions {
         return StoredTypes.named(value.sqlType()).orElseThrow();
     }
 
-    /** Whether it is a {@code numeric} that DuckDB computes as a DOUBLE, as a quotient or an average is. */
-    boolean isInexact(Term value) {
-        return terms.require(value) == Kind.NUMERIC && value.sqlType().equals("DOUBLE");
+    /** The most digits that an exact number can have before its point. */
+    static int wholeDigitsOf(Term value) {
+        return value.sqlType().startsWith("DECIMAL")
+                ? decimalOf(value).precision() - scaleOf(value)
+                : value.kind() == Kind.INT4 ? 10 : value.kind() == Kind.INT8 ? 19 : 38;
     }
 
     private boolean isText(Term value) {

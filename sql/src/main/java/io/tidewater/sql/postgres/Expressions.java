@@ -4,12 +4,20 @@ import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,12 +26,16 @@ import java.util.stream.Collectors;
 final class Expressions {
     private static final Pattern TAKES_LIST = Pattern.compile("unnest|len|(list|array)_.*");
 
+    private static final Pattern FITS_DECIMAL = Pattern.compile("-?(?:[._]?\\d){1,38}\\.?");
+
     private final Terms terms;
     private final Blocks blocks;
     private final boolean rewrites;
     private final Conversions conversions;
     private final Calls calls;
     private final Operations operations;
+    private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
+    private final Set<Expr> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Expressions(Terms terms, Blocks blocks, SqlDialect dialect) {
         this.terms = terms;
@@ -63,8 +75,43 @@ final class Expressions {
             case Expr.Star _ ->
                 Term.of(expr.mapChildren(child -> translate(child, names).expr()), Term.NO_TYPE);
             case Expr.Subquery subquery -> subquery(subquery, names);
-            default -> compound(expr, names, rewrites);
+            default -> {
+                Term term = compound(expr, names, rewrites);
+                yield term.digits() != null
+                                && groupKeys.getOrDefault(names, List.of()).stream()
+                                        .anyMatch(key -> unqualified(key).equals(unqualified(expr)))
+                        ? term.withoutDigits()
+                        : term;
+            }
         };
+    }
+
+    /** What a block computes from a group key must start from that key's DECIMAL, and not from its {@link Term#digits}. */
+    void noteGroupKeys(Select select, Namespace names) {
+        List<Expr> keys = new ArrayList<>(select.groupBy().keys());
+        List<Item> items = select.items();
+        for (Expr key : select.groupBy().keys()) {
+            Exprs.ordinal(key, items.size())
+                    .ifPresent(place -> keys.add(items.get(place).value()));
+            items.stream()
+                    .filter(item -> key instanceof Expr.Name(List<String> path)
+                            && Identifiers.same(item.name(), path.getLast()))
+                    .forEach(item -> keys.add(item.value()));
+        }
+        groupKeys.put(names, keys);
+    }
+
+    /** In a WHERE, and in what its ANDs and ORs join, a null counts as false. */
+    void noteFilter(Expr condition) {
+        filters.add(condition);
+        if (Exprs.isOperation(condition, Operator.AND) || Exprs.isOperation(condition, Operator.OR)) {
+            condition.children().forEach(this::noteFilter);
+        }
+    }
+
+    private static Expr unqualified(Expr expr) {
+        return expr.rewrite(node ->
+                node instanceof Expr.Name(List<String> path) ? Expr.Name.of(Identifiers.fold(path.getLast())) : node);
     }
 
     /** Whether a sort key is sure to have no nulls. */
@@ -104,41 +151,49 @@ final class Expressions {
 
     private static Term reference(Expr expr, Supplier<Optional<Term>> target) {
         return new Term(
-                expr,
-                Term.Traits.VALUE,
-                () -> target.get().map(Term::sqlType).orElse(""),
-                () -> target.get()
-                        .map(found -> found.referredToAs(expr, true).kind())
-                        .orElse(Kind.INVALID));
+                        expr,
+                        Term.Traits.VALUE,
+                        () -> target.get().map(Term::sqlType).orElse(""),
+                        () -> target.get()
+                                .map(found -> found.referredToAs(expr, true).kind())
+                                .orElse(Kind.INVALID))
+                .paddedIf(() -> target.get().filter(Term::isPadded).isPresent())
+                .openIf(() -> target.get().filter(Term::hasOpenScale).isPresent());
     }
 
     /** An exponent makes a DOUBLE in DuckDB. It stays one where the digits would soon overflow a DECIMAL. */
     private Term literal(Expr.Literal literal) {
-        if (rewrites
-                && literal.kind() == Expr.Literal.Kind.NUMERIC
-                && literal.text().matches("-?[\\d.]{1,18}[eE][-+]?\\d\\d?")) {
-            BigDecimal number = new BigDecimal(literal.text());
-            if (number.scale() <= 18 && number.precision() - number.scale() <= 18) {
-                return terms.exact(number);
-            }
+        Term plain = terms.literal(literal);
+        boolean isNumber = literal.kind() == Expr.Literal.Kind.NUMERIC || literal.kind() == Expr.Literal.Kind.INTEGER;
+        if (!rewrites || !isNumber || FITS_DECIMAL.matcher(literal.text()).matches()) {
+            return plain;
         }
-        return terms.literal(literal);
+        BigDecimal number = new BigDecimal(literal.text().replace("_", ""));
+        return number.scale() <= 18 && number.precision() - number.scale() <= 18
+                ? terms.exact(number)
+                : new Numerics(terms).ofLiteral(plain, number);
     }
 
     private Term subquery(Expr.Subquery subquery, Namespace names) {
         Blocks.Block block = blocks.translate(subquery.query(), names);
-        Expr translated = subquery.withQuery(block.query()).mapChildren(child -> {
-            Term value = translate(child, names);
-            return rewrites
-                            && value.kind() == Kind.FLOAT4
-                            && !block.columns().list().isEmpty()
-                    ? conversions
-                            .comparable(List.of(
-                                    value, block.columns().list().getFirst().value()))
-                            .getFirst()
-                            .expr()
-                    : value.expr();
-        });
+        List<Term> values = subquery.children().stream()
+                .map(child -> translate(child, names))
+                .toList();
+        Query query = block.query();
+        if (rewrites
+                && values.size() == 1
+                && values.getFirst().kind().isNumber()
+                && block.columns().list().size() == 1) {
+            Term listed = block.columns().list().getFirst().value().referredToAs(new Expr.Positional(1), true);
+            List<Term> sides = conversions.withCommonScale(conversions.comparable(List.of(values.getFirst(), listed)));
+            values = List.of(sides.getFirst());
+            if (!sides.getLast().equals(listed)) {
+                Relation rows = new Relation.Derived(query, Relation.Alias.of("listed"));
+                query = Query.of(Select.of(List.of(Item.of(sides.getLast().expr())), rows, null));
+            }
+        }
+        Iterator<Term> next = values.iterator();
+        Expr translated = subquery.withQuery(query).mapChildren(_ -> next.next().expr());
         return subquery.form() == Expr.Subquery.Form.SCALAR
                 ? reference(
                         translated,
@@ -161,6 +216,9 @@ final class Expressions {
                             : translate(child, names));
             return operands.getLast().expr();
         });
+        if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
+            return operations.among(Operator.IN, operands, true);
+        }
         return rule(rebuilt, operands, isRewritten && expr.children().stream().noneMatch(Expressions::isLambda));
     }
 

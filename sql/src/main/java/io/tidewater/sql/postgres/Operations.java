@@ -6,36 +6,44 @@ import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rules for comparisons, CASE, and whatever else has syntax of its own. */
 final class Operations {
-    private static final int MAX_SPELLED_ROWS = 100;
+    private static final int MAX_SPELLED_FILTER_ROWS = 100;
+    private static final int MAX_SPELLED_ROWS = 500;
 
     private final Terms terms;
     private final Conversions conversions;
+    private final Numerics numerics;
 
     Operations(Terms terms) {
         this.terms = terms;
         conversions = new Conversions(terms);
+        numerics = new Numerics(terms);
     }
 
     Term translate(Operator operator, List<Term> operands) {
         return switch (operator) {
             case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
                 compare(operator, operands.getFirst(), operands.getLast());
-            case BETWEEN, DISTINCT_FROM, NOT_DISTINCT_FROM ->
-                terms.operation(operator, conversions.comparable(operands));
-            case IN, NOT_IN -> among(operator, operands);
+            case BETWEEN, DISTINCT_FROM, NOT_DISTINCT_FROM -> terms.operation(operator, comparable(operands));
+            case IN, NOT_IN -> among(operator, operands, false);
             case IS_NULL, IS_NOT_NULL ->
                 operands.getFirst().fields().isEmpty()
-                        ? terms.operation(operator, operands)
+                        ? terms.operation(operator, List.of(operands.getFirst().orDigits()))
                         : all(
                                 Operator.AND,
                                 operands.getFirst().fields().stream()
                                         .map(field -> terms.operation(operator, List.of(field)))
                                         .toList());
             case COALESCE ->
-                terms.asNumberOf(terms.operation(operator, conversions.withCommonScale(operands)), operands);
+                Numerics.varyAsChoices(operands)
+                        ? numerics.of(terms.operation(
+                                operator,
+                                operands.stream().map(numerics::digits).toList()))
+                        : terms.asNumberOf(terms.operation(operator, conversions.withCommonScale(operands)), operands);
+            case ARRAY -> terms.operation(operator, conversions.inOneColumn(operands));
             case CASE -> choice(operands);
             case ELEMENT, SLICE -> subscript(operator, operands);
             case ARROW -> Overloads.apply("->", operands, terms).orElseGet(() -> terms.operation(operator, operands));
@@ -48,8 +56,7 @@ final class Operations {
         List<Term> lefts = left.fields();
         List<Term> rights = right.fields();
         if (lefts.isEmpty() || lefts.size() != rights.size()) {
-            return terms.operation(operator, conversions.comparable(List.of(left, right)))
-                    .withKind(Kind.BOOL);
+            return terms.operation(operator, comparable(List.of(left, right))).withKind(Kind.BOOL);
         }
         if (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL) {
             return all(
@@ -68,31 +75,45 @@ final class Operations {
         return rest;
     }
 
-    private Term among(Operator operator, List<Term> operands) {
+    private List<Term> comparable(List<Term> operands) {
+        return Numerics.vary(operands) ? numerics.comparable(operands) : conversions.comparable(operands);
+    }
+
+    /** @param isFilter whether null and false have the same effect, as for an IN that is a condition of WHERE */
+    Term among(Operator operator, List<Term> operands, boolean isFilter) {
         Term value = operands.getFirst();
         List<Term> list = operands.subList(1, operands.size());
         boolean areRows = !value.fields().isEmpty()
                 && list.stream()
                         .allMatch(row -> row.fields().size() == value.fields().size());
         if (!areRows) {
-            return terms.operation(operator, list.size() == 1 ? conversions.comparable(operands) : operands);
+            return terms.operation(
+                    operator, list.size() == 1 || Numerics.vary(operands) ? comparable(operands) : operands);
         }
-        Term any = all(
-                Operator.OR,
-                list.stream().map(row -> compare(Operator.EQUAL, value, row)).toList());
-        if (list.size() > MAX_SPELLED_ROWS) {
-            // The long form is slow, and is needed only where there is a null.
-            Term hasNull = all(
+        // DuckDB takes minutes over thousands of comparisons, and its own IN takes two nulls for equal.
+        Term any;
+        if (list.size() <= (isFilter ? MAX_SPELLED_FILTER_ROWS : MAX_SPELLED_ROWS)) {
+            any = all(
                     Operator.OR,
-                    value.fields().stream()
-                            .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
+                    list.stream()
+                            .map(row -> compare(Operator.EQUAL, value, row))
                             .toList());
-            boolean listsNull = list.stream()
-                    .flatMap(row -> row.fields().stream())
-                    .anyMatch(field -> field.expr().equals(Expr.Literal.NULL));
-            any = listsNull
-                    ? any
-                    : terms.fill("CASE WHEN $1 THEN NULL ELSE $2 END", hasNull, terms.operation(Operator.IN, operands));
+        } else {
+            List<Term> tests = Stream.concat(
+                            value.fields().stream(),
+                            list.stream()
+                                    .flatMap(row -> row.fields().stream())
+                                    .filter(field -> !isFilter
+                                            && (!(field.expr() instanceof Expr.Literal)
+                                                    || field.expr().equals(Expr.Literal.NULL))))
+                    .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
+                    .toList();
+            String withNull =
+                    isFilter ? "NULL" : "error('A null is not supported with so long a list of rows; use EXISTS')";
+            any = terms.fill(
+                    "CASE WHEN $1 THEN %s ELSE $2 END".formatted(withNull),
+                    all(Operator.OR, tests),
+                    terms.operation(Operator.IN, operands));
         }
         return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
     }
@@ -106,13 +127,15 @@ final class Operations {
                 .filter(index -> index % 2 == 1 || index == operands.size() - 1)
                 .boxed()
                 .toList();
-        List<Term> results =
-                conversions.withCommonScale(places.stream().map(operands::get).toList());
+        List<Term> given = places.stream().map(operands::get).toList();
+        boolean vary = Numerics.varyAsChoices(given);
+        List<Term> results = vary ? given.stream().map(numerics::digits).toList() : conversions.withCommonScale(given);
         List<Term> changed = new ArrayList<>(operands);
         for (int index = 0; index < places.size(); index++) {
             changed.set(places.get(index), results.get(index));
         }
-        return terms.asNumberOf(terms.operation(Operator.CASE, changed), results);
+        Term chosen = terms.operation(Operator.CASE, changed);
+        return vary ? numerics.of(chosen) : terms.asNumberOf(chosen, results);
     }
 
     /** DuckDB counts a negative subscript from the end. */

@@ -63,16 +63,9 @@ final class Overloads {
                                             name,
                                             operands.stream().map(Term::expr).toArray(Expr[]::new)),
                                     operands)
-                            : terms.fill(text.replace("NAME", name), withExact(text, operands, terms));
+                            : terms.fill(text.replace("NAME", name), operands);
                     return overload.gives() == null ? term : term.withKind(overload.gives());
                 });
-    }
-
-    private static List<Term> withExact(String template, List<Term> operands, Terms terms) {
-        return template.contains("$" + (operands.size() + 1))
-                ? Stream.concat(operands.stream(), Stream.of(new Conversions(terms).toNumeric(operands.getFirst())))
-                        .toList()
-                : operands;
     }
 
     static boolean isNatural(Term term) {
@@ -102,7 +95,6 @@ final class Overloads {
                                 && term.sqlType().endsWith("][]");
                     case "respelled" ->
                         (term, _) -> term.sqlType().matches("(BOOLEAN|FLOAT|REAL|DOUBLE|BLOB|INTERVAL)\\[]");
-                    case "inexact" -> (term, terms) -> new Conversions(terms).isInexact(term);
                     default -> {
                         Kind kind = kind(word);
                         yield (term, terms) -> terms.require(term) == kind;

@@ -2,6 +2,7 @@ package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.tree.Expr;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ final class Term {
     private final Supplier<String> findSqlType;
     private final @Nullable Supplier<Kind> findKind;
     private List<Term> fields = List.of();
+    private @Nullable Term digits;
+    private BooleanSupplier findPadded = () -> false;
+    private @Nullable Boolean isPadded;
+    private BooleanSupplier findOpenScale = () -> false;
+    private @Nullable Boolean hasOpenScale;
     private @Nullable String sqlType;
     private @Nullable Kind kind;
 
@@ -63,7 +69,67 @@ final class Term {
     }
 
     Term withKind(Supplier<Kind> other) {
-        return new Term(expr, traits, this::sqlType, other);
+        Term term = new Term(expr, traits, this::sqlType, other);
+        term.digits = digits;
+        term.findPadded = this::isPadded;
+        term.findOpenScale = this::hasOpenScale;
+        return term;
+    }
+
+    /** For a type that is known without asking DuckDB. */
+    Term withType(String type) {
+        return new Term(expr, traits, () -> type, null);
+    }
+
+    /** The exact text of a {@code numeric} that {@link Numerics} computes, or null. */
+    @Nullable
+    Term digits() {
+        return digits;
+    }
+
+    /** Its digits if it has any, for a use that needs no DECIMAL. */
+    Term orDigits() {
+        return digits == null ? this : digits;
+    }
+
+    Term withDigits(Term text) {
+        Term term = withKind(Kind.NUMERIC).paddedIf(() -> true);
+        term.digits = text;
+        return term;
+    }
+
+    Term withoutDigits() {
+        Term term = withKind(this::kind);
+        term.digits = null;
+        return term;
+    }
+
+    /** Whether its DECIMAL stands for values with scales of their own, and so may end in zeros that they lack. */
+    boolean isPadded() {
+        if (isPadded == null) {
+            isPadded = findPadded.getAsBoolean();
+        }
+        return isPadded;
+    }
+
+    /** Whether a parameter's value may give it more places than its type tells. */
+    boolean hasOpenScale() {
+        if (hasOpenScale == null) {
+            hasOpenScale = expr instanceof Expr.Parameter ? sqlType().equals(NO_TYPE) : findOpenScale.getAsBoolean();
+        }
+        return hasOpenScale;
+    }
+
+    /** Changes this term, which must be new. */
+    Term openIf(BooleanSupplier condition) {
+        findOpenScale = condition;
+        return this;
+    }
+
+    /** Changes this term, which must be new. */
+    Term paddedIf(BooleanSupplier condition) {
+        findPadded = condition;
+        return this;
     }
 
     Term withKind(Kind other) {
@@ -92,10 +158,12 @@ final class Term {
     /** The same value under a name, or as a subquery. There a string is text. */
     Term referredToAs(Expr reference, boolean mayAddNulls) {
         return new Term(
-                reference,
-                traits.isNeverNull() && !mayAddNulls ? Traits.NEVER_NULL : Traits.VALUE,
-                this::sqlType,
-                () -> string() == null ? kind() : Kind.TEXT);
+                        reference,
+                        traits.isNeverNull() && !mayAddNulls ? Traits.NEVER_NULL : Traits.VALUE,
+                        this::sqlType,
+                        () -> string() == null ? kind() : Kind.TEXT)
+                .paddedIf(this::isPadded)
+                .openIf(this::hasOpenScale);
     }
 
     /** Null unless it is a string literal. */

@@ -92,7 +92,10 @@ final class Terms {
     }
 
     Term cast(Term value, String type) {
-        Term cast = over(Expr.Cast.of(value.expr(), type), List.of(value));
+        Term cast = over(Expr.Cast.of(value.expr(), type), List.of(value)).paddedIf(() -> false);
+        if (type.matches("DECIMAL\\(38,\\d+\\)")) {
+            return cast.withType(type);
+        }
         return Kind.of(type) == Kind.OTHER ? cast : cast.withKind(Kind.of(type));
     }
 
@@ -143,7 +146,19 @@ final class Terms {
         if (nodes > MAX_NODES) {
             throw SqlErrors.tooDeep();
         }
-        return new Term(expr, new Term.Traits(nodes, isConstant, isVolatile, false), () -> bind(expr, operands), null);
+        return scaledLike(
+                new Term(expr, new Term.Traits(nodes, isConstant, isVolatile, false), () -> bind(expr, operands), null),
+                operands);
+    }
+
+    private static Term scaledLike(Term term, List<Term> operands) {
+        term.openIf(() -> !(term.expr() instanceof Expr.Cast)
+                && operands.stream().anyMatch(Term::hasOpenScale)
+                && (term.kind() == Kind.NUMERIC || term.kind() == Kind.UNKNOWN || common(operands) == Kind.NUMERIC));
+        return term.paddedIf(() -> operands.stream()
+                .anyMatch(operand -> operand.isPadded()
+                        && term.kind() == Kind.NUMERIC
+                        && Conversions.scaleOf(term) >= Conversions.scaleOf(operand)));
     }
 
     /** One of several values, as a column of a UNION is. */
@@ -165,7 +180,7 @@ final class Terms {
                             : byType.keySet().stream().findAny().orElse("TEXT");
                 },
                 null);
-        return asNumberOf(any, alternatives);
+        return asNumberOf(scaledLike(any, alternatives), alternatives);
     }
 
     /** If the operands are numbers, the term has the type that is common to them. */

@@ -38,6 +38,9 @@ public final class Translator {
         /** Whether only the query's types are wanted, before its parameters have values. */
         boolean isDescribed();
 
+        /** False for a materialized view's definition, whose columns other queries read. */
+        boolean isShown();
+
         /** Throws DuckDB's error, if it has one for the translated query. */
         void requireValid(Query query);
     }
@@ -74,7 +77,10 @@ public final class Translator {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
         Blocks blocks = new Blocks(terms, catalog, dialect);
-        Query translated = blocks.beforeStoring(blocks.translate(query, null), targets);
+        Blocks.Block block = blocks.translate(query, null);
+        Query translated = targets.isEmpty() && catalog.isShown()
+                ? ShownNumerics.of(block.query(), block.items(), terms)
+                : blocks.beforeStoring(block, targets);
         if (terms.lacksType()) {
             catalog.requireValid(translated);
             throw SqlErrors.notAsInPostgres("An operand whose type is unclear", "cast it");

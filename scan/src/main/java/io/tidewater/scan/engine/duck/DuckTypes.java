@@ -90,6 +90,7 @@ final class DuckTypes {
             case "UBIGINT" -> new ResultColumn(name, sqlType, ColumnType.decimal(20, 0), false);
             case HUGEINT -> new ResultColumn(name, sqlType, HUGEINT_CARRIER, false);
             case "TIMESTAMP_S", "TIMESTAMP_MS" -> new ResultColumn(name, sqlType, ColumnType.TIMESTAMP, false);
+            case ResultColumn.NUMERIC_TEXT -> new ResultColumn(name, sqlType, ColumnType.TEXT, false);
             default ->
                 new ResultColumn(
                         name, sqlType, ColumnType.TEXT, NESTED.matcher(sqlType).matches());

@@ -50,6 +50,8 @@ public final class BinaryFormat {
             case NUMERIC -> {
                 if (column.type().equals(ColumnType.DOUBLE)) {
                     writeDecimal(column.doubleAt(row), out);
+                } else if (column.type().equals(ColumnType.TEXT)) {
+                    writeDecimal(new BigDecimal(column.textAt(row)), out);
                 } else {
                     writeDecimal(column.decimalAt(row), out);
                 }

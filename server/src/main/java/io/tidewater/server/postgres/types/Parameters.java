@@ -77,20 +77,20 @@ public final class Parameters {
     }
 
     /**
-     * A number that no DECIMAL holds is a DOUBLE. But asyncpg sends a float for a {@code numeric} with all the digits of its bits, and
+     * A number that no DECIMAL holds is refused. But asyncpg sends a float for a {@code numeric} with all the digits of its bits, and
      * then its printed ones stand for it.
      */
     private static Object shortened(Object value) {
-        if (!(value instanceof BigDecimal number) || !Double.isFinite(number.doubleValue())) {
+        if (!(value instanceof BigDecimal number)
+                || Math.max((long) number.precision() - Math.min(0, number.scale()), number.scale())
+                        <= MAX_DECIMAL_DIGITS) {
             return value;
         }
-        if ((long) number.precision() - number.scale() > MAX_DECIMAL_DIGITS) {
-            return number.doubleValue();
+        double nearest = number.doubleValue();
+        if (!Double.isFinite(nearest) || number.compareTo(new BigDecimal(nearest)) != 0) {
+            throw SqlState.OUT_OF_RANGE.error("A numeric parameter has over 38 digits; round it, or send it as float8");
         }
-        return Math.max(number.precision(), number.scale()) > MAX_DECIMAL_DIGITS
-                        && number.compareTo(new BigDecimal(number.doubleValue())) == 0
-                ? BigDecimal.valueOf(number.doubleValue())
-                : value;
+        return number.scale() > 0 ? BigDecimal.valueOf(nearest) : (Object) nearest;
     }
 
     /** The elements of an array's text, such as <code>{a,"b c",NULL}</code>. */

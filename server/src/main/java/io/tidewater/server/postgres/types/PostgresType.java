@@ -61,6 +61,7 @@ public enum PostgresType {
             return JSON;
         }
         return column.carrier().kind() == ColumnType.Kind.DECIMAL
+                        || column.sqlType().equals(ResultColumn.NUMERIC_TEXT)
                 ? NUMERIC
                 : BY_SQL_NAME.getOrDefault(
                         column.sqlType(),

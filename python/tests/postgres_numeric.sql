@@ -1,0 +1,46 @@
+-- Exact numbers, in the form of postgres_dialect.sql.
+
+CREATE TABLE bills (id INTEGER NOT NULL, n INTEGER, big BIGINT, price NUMERIC(12,4), wide NUMERIC(38,18), r REAL, f FLOAT, s TEXT)
+INSERT INTO bills VALUES (1, 7, 9007199254740993, 3.015, 1.5, 1.1, 2.675, '1.50'), (2, 3, 9007199254740997, 0.0001, 2, 2.5, 1.23456789012345e-9, '0.1234567890123456789012')
+INSERT INTO bills VALUES (3, -2, 1, 99999999.9999, 0.1, NULL, -12345.678, ' 1e3'), (4, NULL, NULL, NULL, NULL, NULL, NULL, NULL), (5, 7, 2, 3.015, 7, 0, 0, '0')
+
+-- Quotients
+SELECT {{price|big::numeric|wide|f::numeric|s::numeric}} / {{n|3e9|0.07}} AS q, id FROM bills ORDER BY q DESC, id
+SELECT ({{price / n|-(price / n)|abs(n / price)|price / n * (n / price)|price / 3 % 0.7|sqrt(price)|price ^ n|wide|coalesce(price / n, 0) / 3|CASE WHEN n > 3 THEN price / n ELSE 1.5 END|nullif(n / 2.0, 3.5)}})::text FROM bills ORDER BY id
+SELECT {{round|trunc}}(price / 3, {{2|-1|id}}), {{floor|ceil}}(big / 2.0), (big / 2.0)::bigint, (price / 3)::numeric(12,2) FROM bills ORDER BY id
+SELECT {{floor|ceil|trunc}}({{price|big|n}} / {{0.0001|-3.0|1.005}}) FROM bills ORDER BY id
+SELECT price / 3 {{= 1.005|> 0.00003333333333333333|BETWEEN 0 AND 1.005|IN (1.005, 2)|IS DISTINCT FROM NULL|< f|< '1.005'|IN (SELECT 1.005)|* f|* r}} FROM bills ORDER BY id
+SELECT 1 / 3.0 * 3 = 1, 1e30 + 1, 1e-30 / 3, 1.00000000000000000000000000000000000000001 > 1, f < 1e300, sum(price) % 0.007 FROM bills GROUP BY f ORDER BY f
+SELECT id FROM bills WHERE price {{=|>|<=}} {{6.03 / 2|1 / 1e4|1 / 9999.0|(SELECT avg(price) FROM bills)}} ORDER BY id
+SELECT DISTINCT price / n FROM bills ORDER BY price / n
+SELECT price / n AS q, round(b.price / n, 1), sum(price / n) FROM bills b GROUP BY {{1|q|price / n}} HAVING price / n > 0 ORDER BY 1
+SELECT *, price / n AS q FROM bills ORDER BY {{q|9|price / n}}, id LIMIT 3
+SELECT q * 1000000000, greatest(q, 1), q > 1 FROM (SELECT price / n AS q FROM bills UNION ALL SELECT sum(price) FROM bills) u ORDER BY q
+SELECT to_timestamp(n / 2.0), interval '1 hour' * (n / 2.0), to_char(price / 3, '99999990.00'), json_build_object('q', n / 2.0) FROM bills ORDER BY id
+FAILS SELECT {{price / 0.0|price / 3 % 0|sqrt(-price)|0.0 ^ -n}} FROM bills
+REFUSED SELECT {{ln(price)|exp(n / 2.0)|log(price)|log(2, id)|price ^ 0.5|(SELECT price / 7e12)|(SELECT (n / 3e19::float)::numeric)|stddev(DISTINCT n)}} FROM bills GROUP BY id, n, price ORDER BY id
+
+-- Aggregates
+SELECT {{avg|sum|min|max|stddev|stddev_pop|variance|var_pop}}({{n|big|price|n / 3.0}}){{| FILTER (WHERE id = 1)}}::text FROM bills
+SELECT avg({{DISTINCT n|DISTINCT price|f::numeric|s::numeric|price / 7e12}}), round(sum(price) / 3, 2), sum(big) / count(*) FROM bills {{|WHERE id > 9}}
+SELECT n, avg(price), sum(price) / sum(sum(price)) OVER (), avg(avg(price)) OVER (ORDER BY n), rank() OVER (ORDER BY avg(big)) FROM bills GROUP BY n HAVING avg(price) > 0 ORDER BY {{2|avg(big) DESC}}
+CREATE MATERIALIZED VIEW mean_bills AS SELECT n, avg(big) AS big, avg(price) AS price, round(sum(price) / 3, 2) AS third, sum(price / 7) AS weekly, stddev(price) FROM bills GROUP BY n
+CREATE VIEW unit_bills AS SELECT id AS n, price / n AS unit FROM bills
+SELECT * FROM {{mean_bills|unit_bills}} ORDER BY n
+
+-- Decimals of several scales
+SELECT * FROM (VALUES (1::numeric(38,0)), (1.25), ((SELECT sum(0.5) FROM bills))) q ORDER BY 1
+SELECT (ARRAY[1::numeric(38,0), 1.25])[2], 2.54 IN (SELECT sum(0.5) FROM bills), (SELECT sum(0.5) FROM bills) {{IN|>= ALL}} (SELECT 2.54)
+SELECT lag(total, 1, 0.125) OVER () FROM (SELECT sum(0.5) AS total FROM bills) q
+REFUSED SELECT k FROM (SELECT sum(0.5) AS k FROM bills) a {{|FULL}} JOIN (SELECT 2.54 AS k) b USING (k) ORDER BY k
+
+-- Floats
+SELECT sum(r)::text, sum(r) = 3.6::real, sum(r)::float8 FROM bills
+CREATE TABLE kept (k INTEGER, d NUMERIC(38,20), s TEXT, f FLOAT)
+INSERT INTO kept VALUES (1, 0.1::float + 0.2, 1e15::float, 1 / 3e20), (2, 1e-7::float, 1e-7::float, 1e300), (3, 2 / 3e9, 7 / 2.0, 1e-300)
+INSERT INTO kept VALUES (4, 1.2345678901234567891e0, 1e3, 1e3)
+INSERT INTO kept SELECT id + 10, {{f / 3, f / 3|price / 7, price / 7}}, price / 7 FROM bills
+SELECT * FROM kept ORDER BY k, d, s
+
+-- A long list of rows
+SELECT (id {{|+ 200}}, n) {{IN|NOT IN}} ((201, NULL::int), (0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (6, 6), (7, 7), (8, 8), (9, 9), (10, 10), (11, 11), (12, 12), (13, 13), (14, 14), (15, 15), (16, 16), (17, 17), (18, 18), (19, 19), (20, 20), (21, 21), (22, 22), (23, 23), (24, 24), (25, 25), (26, 26), (27, 27), (28, 28), (29, 29), (30, 30), (31, 31), (32, 32), (33, 33), (34, 34), (35, 35), (36, 36), (37, 37), (38, 38), (39, 39), (40, 40), (41, 41), (42, 42), (43, 43), (44, 44), (45, 45), (46, 46), (47, 47), (48, 48), (49, 49), (50, 50), (51, 51), (52, 52), (53, 53), (54, 54), (55, 55), (56, 56), (57, 57), (58, 58), (59, 59), (60, 60), (61, 61), (62, 62), (63, 63), (64, 64), (65, 65), (66, 66), (67, 67), (68, 68), (69, 69), (70, 70), (71, 71), (72, 72), (73, 73), (74, 74), (75, 75), (76, 76), (77, 77), (78, 78), (79, 79), (80, 80), (81, 81), (82, 82), (83, 83), (84, 84), (85, 85), (86, 86), (87, 87), (88, 88), (89, 89), (90, 90), (91, 91), (92, 92), (93, 93), (94, 94), (95, 95), (96, 96), (97, 97), (98, 98), (99, 99), (100, 100)) FROM bills ORDER BY id
