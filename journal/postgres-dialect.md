@@ -33,6 +33,7 @@ end reaches them all with no change of format. Views from before it have none, a
 - **A quotient of decimals** stays a DOUBLE. `decimal_division` refused operands as wide as sums are, for want of digits. The first version cast
   both sides, and `floor(4.35 / 0.01)` was 434. Now both are shifted to whole numbers first, so only the quotient is rounded.
 - **A float as a bare `numeric`** is its 15 digits in DECIMAL(38,18), so that sums are exact. A product with over 24 places becomes a DOUBLE.
+  Both were later [replaced by exact digits](bugs/numeric-quotients-were-doubles.md).
 - **DESC** means NULLS FIRST, but the lookups of latest rows need NULLS LAST. Where the key can have no null, the order is left as that.
   Other keys at first lost both quick paths: a mirror had to hold the whole table, and no trip took the statement. Now `Top` ranks nulls first, and skips
   old row groups only if they have none. A mirror for such a read keeps the rows without a time, and loads them from the files that count any.

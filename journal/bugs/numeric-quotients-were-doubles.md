@@ -1,0 +1,51 @@
+# A `numeric` quotient was a DOUBLE
+
+**The problem.** On the PostgreSQL port a quotient, average, root or power of `numeric` had a DOUBLE's digits, so a rounded bill, a comparison or a large
+`avg(bigint)` could differ. A cast to a bare `numeric` dropped all after 18 places. The comparison with PostgreSQL hid it: it allowed 12 digits wherever we answered `float8`.
+
+PostgreSQL chooses a quotient's scale from its operands' values, in groups of four digits: `7 / 2.0` has 16 places, `1 / 3.0` has 20 and `1 / 30000.0` has 24. No DECIMAL type can say that.
+
+| Option | Verdict |
+|---|---|
+| DuckDB's `decimal_division` | Refuses DECIMAL(38,2) by one digit ("needed width 42"), and rounds halves to even |
+| Shifted HUGEINTs in SQL | One probe: 4.8 s for 10 million rows, against 0.5 s as DOUBLEs, before any choice of scale |
+| One wide DECIMAL for every quotient | Not built. With 20 places a share under 1e-4 fails, with 24 an average over 1e14, and with either a product of two quotients |
+| Text everywhere | Not built. DISTINCT, UNION, USING and the other ports need a number |
+| **Text within an expression and in a result, a checked DECIMAL elsewhere** | Chosen |
+
+`pg_numeric` computes with BigDecimal. A `Term` carries that text beside its DECIMAL, and each rule takes the text if it can. Averages and variances come from
+sums and counts, so pushdown and views did not change. A sum of quotients is two DECIMAL sums, of 14 places and of the next 26, and a `max` of the scales.
+A result's text is marked by a UNION type of one member, so that the port calls it `numeric`.
+
+## The price
+
+Two million rows, a local cluster on four cores of a busy machine, the last of two or three runs, in ms:
+
+| Expression | Before | After |
+|---|---|---|
+| `avg(d)` | 23 | 32 |
+| `stddev(d)` | 95 | 84 |
+| `sum(round(d / 7, 2))` | 873 | 2,211 |
+| `sum(f::numeric)` | 473 | 3,288 |
+| `floor(extract(epoch FROM ts) / 300)` | 108 | 1,776 |
+| `sum(d / 7)` | 247 | 4,372 |
+| `WHERE d / 2 > 1` | 82 | 1,794 |
+| `avg(d / (n + 1))` | 88 | 3,587 |
+
+Not tried: `floor`, `round` and comparisons could take a DOUBLE estimate, and call Java only near a boundary.
+
+## What else differed
+
+- DuckDB rounds to the scale of a DECIMAL(38) in `VALUES`, arrays, `IN (SELECT ...)`, `lag`'s default and `FULL JOIN USING`, and it rounds a parameter in `coalesce` or a UNION.
+  The join is refused, and the others keep their places.
+- A long list of rows after IN gave NULL for a row with a null, where PostgreSQL may say false. Spelling out every comparison was the first fix, and lost: 500 rows took 1.7 s
+  instead of 0.14, and 5,000 did not end in over a minute. In a WHERE null and false are alike, so the short form stays there.
+- `sum(real)` is now rounded to `real`. PostgreSQL rounds after each row, which no parallel sum can copy.
+- A DOUBLE that an INSERT stores was right. A literal with an exponent was not: it was read as a float.
+
+Wrong guesses: a UNION that holds a null casts to the text `NULL`; and `count(q)` or `q IS NULL` computed the DECIMAL, and so failed on values that nothing needed to fit.
+
+## Still open
+
+A subquery's or view's column keeps a quotient's value and loses its scale, which PostgreSQL takes as the least scale of a further quotient. So
+`SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) s` has 16 places here and 20 there. Refusing would end every average of averages. A fix needs a hidden column for the scale.
