@@ -39,6 +39,7 @@ SELECT sum(r)::text, sum(r) = 3.6::real, sum(r)::float8 FROM bills
 CREATE TABLE kept (k INTEGER, d NUMERIC(38,20), s TEXT, f FLOAT)
 INSERT INTO kept VALUES (1, 0.1::float + 0.2, 1e15::float, 1 / 3e20), (2, 1e-7::float, 1e-7::float, 1e300), (3, 2 / 3e9, 7 / 2.0, 1e-300)
 INSERT INTO kept VALUES (4, 1.2345678901234567891e0, 1e3, 1e3)
+INSERT INTO kept VALUES (5, 1.2345678901234567891e0, 'a', 1e3)
 INSERT INTO kept SELECT id + 10, {{f / 3, f / 3|price / 7, price / 7}}, price / 7 FROM bills
 SELECT * FROM kept ORDER BY k, d, s
 

@@ -83,7 +83,8 @@ final class CatalogTables {
 
     static List<Described> describe(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column -> new Described(column.name(), column.sqlType(), true))
+                .map(column -> new Described(
+                        column.name(), column.sqlType().replace(ResultColumn.NUMERIC_TEXT, "DECIMAL(38,24)"), true))
                 .toList();
     }
 

@@ -91,9 +91,11 @@ public final class PlainValues {
         Tokens.Token token = tokens.take();
         if (token.kind() == Tokens.Kind.NUMBER && !typed && token.text().length() <= MAX_NUMBER_CHARS) {
             String text = (negative ? "-" : "") + token.text();
-            // As in DuckDB, an exponent makes a DOUBLE.
+            // An exponent makes a DOUBLE in DuckDB, and a numeric with all its digits in PostgreSQL.
             if (text.contains("e") || text.contains("E")) {
-                return Double.isFinite(Double.parseDouble(text)) && add(column, Double.valueOf(text));
+                return (dialect == SqlDialect.DUCKDB || column.column().type().equals(ColumnType.DOUBLE))
+                        && Double.isFinite(Double.parseDouble(text))
+                        && add(column, Double.valueOf(text));
             }
             return add(column, new BigDecimal(text));
         }
