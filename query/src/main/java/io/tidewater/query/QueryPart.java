@@ -1,5 +1,7 @@
 package io.tidewater.query;
 
+import io.tidewater.sql.run.BatchedReads;
+import io.tidewater.sql.run.ShortReadRouter;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
@@ -34,7 +36,6 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
-import io.tidewater.sql.run.TripReads;
 import io.tidewater.sql.statement.Tokens;
 import java.util.List;
 import java.util.Optional;
@@ -61,11 +62,11 @@ public final class QueryPart implements AutoCloseable {
             DerivedPart derived,
             Coordinator coordinator,
             MirroredReads mirrored,
-            TripReads byTrips,
+            ShortReadRouter router,
             BatchScheduler batches,
             List<BatchWorker<?, ?>> batchWorkers) {
         this.shortReads =
-                ((ShortReads) QueryPart::countAgainstQuota).orElse(mirrored).orElse(byTrips);
+                ((ShortReads) QueryPart::countAgainstQuota).orElse(router);
         this.batchWorkers = batchWorkers;
         this.mirrored = mirrored;
         this.batches = batches;
@@ -99,12 +100,14 @@ public final class QueryPart implements AutoCloseable {
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
-        return new QueryPart(
+        MirroredReads mirrored = new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), engine);
+BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
+return new QueryPart(
                 scans,
                 derived,
                 coordinator,
-                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine),
-                new TripReads(node.metrics(), coordinator, readers, scanSource, batches),
+                mirrored,
+                new ShortReadRouter(coordinator, cuts, List.of(mirrored, batched)),
                 batches,
                 List.of(
                         new BatchWorker<>(node, cluster, logs, scanSource),

@@ -1,5 +1,7 @@
 package io.tidewater.reads;
 
+import io.tidewater.sql.run.CachedPlan;
+import io.tidewater.sql.run.ShortReadPath;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
@@ -8,7 +10,6 @@ import io.tidewater.reads.mirror.Found;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.mirror.Sources;
 import io.tidewater.reads.statement.Shape;
-import io.tidewater.reads.statement.Shapes;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
@@ -28,118 +29,83 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Answers lookups and reads of views from mirrors. Whatever is unusual, every error but overload included, is left to the general path. */
-public final class MirroredReads implements ShortReads, AutoCloseable {
-    private static final int MAX_SQL_CHARS = 16 << 10;
+import io.tidewater.sql.plan.Arguments;
 
-    private static final CompletableFuture<Optional<QueryPage>> DECLINED =
-            CompletableFuture.completedFuture(Optional.empty());
-
-    private final Cluster cluster;
-    private final Coordinator coordinator;
-    private final Threads planners = Threads.platform("short-plan", 1);
+/** Answers lookups and reads of views from mirrors. It declines whatever is unusual, and fails only with OVERLOADED. */
+public final class MirroredReads implements ShortReadPath, AutoCloseable {
     private final Threads finishers;
 
     /** The bytes of rows that may wait for those threads, or be on them. More than a few go there, since all mirrors share one. */
     private final Semaphore finishing;
 
     private final Engine engine;
-    private final Shapes shapes;
     private final MirrorService mirrors;
-    private final LongAdder answered;
-    private final LongAdder declined;
-    private final LongAdder refusals;
+    private final Counters counters;
     private final AtomicInteger open = new AtomicInteger();
 
-    public MirroredReads(Sources sources, Coordinator coordinator, Engine engine) {
+    public MirroredReads(Sources sources, Engine engine) {
         this.engine = engine;
-        this.cluster = sources.cluster();
-        this.coordinator = coordinator;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
         this.finishing =
                 new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORS) / 4, 1, Integer.MAX_VALUE));
-        this.shapes = new Shapes(cluster, coordinator::planPlainly, planners);
         this.mirrors = new MirrorService(sources);
         Metrics metrics = sources.node().metrics();
-        answered = metrics.counter("short_reads_total", "Statements that were answered from a mirror");
-        declined = metrics.counter(
-                "short_reads_declined_total", "Statements of a mirror's shape that took the general path");
-        refusals = metrics.counter("short_reads_refused_total", "Reads refused because too many waited for mirrors");
+        this.counters = new Counters(
+                metrics.counter("short_reads_total", "Statements that were answered from a mirror"),
+                metrics.counter("short_reads_declined_total", "Statements of a mirror's shape that took the general path"),
+                metrics.counter("short_reads_refused_total", "Reads refused because too many waited for mirrors"));
+    }
+
+    /** A statement in parentheses is never mirrored, by which tests and the fault checker reach the general path. */
+    @Override
+    public Optional<Prepared> prepare(String sql, CachedPlan plan) {
+        return plan.plain()
+                .filter(_ -> sql.stripLeading().regionMatches(true, 0, "select", 0, 6))
+                .flatMap(Shape::of)
+                .map(shape -> (params, arguments, timeoutMillis) -> run(shape, params, arguments, timeoutMillis));
     }
 
     @Override
-    public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
-        if (!request.readsFreshly() || !isShortSelect(request.sql())) {
-            return DECLINED;
-        }
-        Shape shape = shapes.find(request.sql());
-        if (shape != null) {
-            return answer(shape, request.params(), request, access);
-        }
-        Literals statement = Literals.extract(request.sql(), request.params());
-        return Optional.ofNullable(shapes.find(statement.sql()))
-                .map(known -> answer(known, statement.params(), request, access))
-                .orElseGet(() -> shapes.consider(statement).thenCompose(_ -> {
-                    Shape planned = shapes.find(statement.sql());
-                    return planned == null ? DECLINED : answer(planned, statement.params(), request, access);
-                }));
-    }
-
-    private CompletableFuture<Optional<QueryPage>> answer(
-            Shape shape, List<@Nullable Object> params, QueryRequest request, Access access) {
-        if (open.get() >= MirrorService.MAX_OPEN_READS) {
-            refusals.increment();
-            return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
-        }
-        Shape.Bound bound = access.allows(Access.Right.READ, shape.table()) ? bind(shape, params) : null;
-        if (bound == null) {
-            return DECLINED;
-        }
-        Read read = new Read(request, access, shape.table(), bound);
-        open.incrementAndGet();
-        mirrors.find(bound.wanted(), request.timeoutMillis(), read);
-        return read.answer;
+    public Counters counters() {
+        return counters;
     }
 
     @Override
     public void close() {
-        planners.close();
         finishers.close();
         mirrors.close();
     }
 
-    private static Shape.@Nullable Bound bind(Shape shape, List<@Nullable Object> params) {
-        try {
-            return shape.bind(params);
-        } catch (TidewaterException _) {
+    private @Nullable CompletableFuture<Optional<Answer>> run(Shape shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+        if (open.get() >= MirrorService.MAX_OPEN_READS) {
+            return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
+        }
+        Shape.Bound bound = shape.bind(params, arguments);
+        if (bound == null) {
             return null;
         }
-    }
-
-    private static boolean isShortSelect(String sql) {
-        return sql.length() <= MAX_SQL_CHARS && sql.stripLeading().regionMatches(true, 0, "select", 0, 6);
+        Read read = new Read(bound, timeoutMillis);
+        open.incrementAndGet();
+        mirrors.find(bound.wanted(), timeoutMillis, read);
+        return read.answer;
     }
 
     private final class Read implements Found.Listener {
-        final CompletableFuture<Optional<QueryPage>> answer = new CompletableFuture<>();
-        private final QueryRequest request;
-        private final Access access;
-        private final TableDefinition table;
-        private final Shape.Bound bound;
-        private final long beganNanos = System.nanoTime();
+        final CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
 
-        Read(QueryRequest request, Access access, TableDefinition table, Shape.Bound bound) {
-            this.request = request;
-            this.access = access;
-            this.table = table;
+        private final Shape.Bound bound;
+        private final int timeoutMillis;
+
+        Read(Shape.Bound bound, int timeoutMillis) {
             this.bound = bound;
+            this.timeoutMillis = timeoutMillis;
         }
 
         @Override
         public void accept(@Nullable Found found) {
             open.decrementAndGet();
-            if (found == null || !found.cut().cuts().getFirst().provesAll(request.after())) {
-                decline();
+            if (found == null) {
+                answer.complete(Optional.empty());
                 return;
             }
             int bytes = Math.max(Found.FEW_BYTES, found.sizeBytes());
@@ -154,35 +120,22 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
                     }
                 });
             } else {
-                decline();
+                answer.complete(Optional.empty());
             }
         }
 
         private void finish(Found found) {
             try {
-                QueryPage page = bound.finish(found, engine, request.timeoutMillis());
+                QueryPage page = bound.finish(found, engine, timeoutMillis);
                 if (page == null) {
                     mirrors.missed(bound.wanted().topic(), bound.since());
-                    decline();
-                    return;
                 }
-                long rows = 0;
-                for (ColumnBatch batch : page.batches()) {
-                    rows += batch.rowCount();
-                }
-                answered.increment();
-                coordinator.noteAnswered(request.sql(), access, table, beganNanos, rows);
-                answer.complete(Optional.of(page));
+                answer.complete(page == null ? Optional.empty() : Optional.of(new Answer(page, null)));
             } catch (TidewaterException _) {
-                decline();
+                answer.complete(Optional.empty());
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);
             }
-        }
-
-        private void decline() {
-            declined.increment();
-            answer.complete(Optional.empty());
         }
     }
 }

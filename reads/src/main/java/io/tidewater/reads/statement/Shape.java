@@ -49,13 +49,13 @@ public final class Shape {
     /** A statement that wants a key's latest rows looks this far back first. */
     private static final long LATEST_MICROS = TimeUnit.MINUTES.toMicros(5);
 
-    private final TableDefinition table;
+    
     private final Plan plan;
 
     /** Null if DuckDB must finish the statement. */
     private final @Nullable List<Step> steps;
 
-    private final int parameterCount;
+    
     private final boolean hasDates;
     private final Topic topic;
     private final Subject subject;
@@ -67,10 +67,10 @@ public final class Shape {
 
     private Shape(
             PlainSelect select, @Nullable List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
-        this.table = select.table();
+        
         this.plan = select.plan();
 
-        this.parameterCount = select.parameterCount();
+        
         this.hasDates = select.hasDates();
         Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
         boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
@@ -141,19 +141,8 @@ public final class Shape {
         };
     }
 
-    public TableDefinition table() {
-        return table;
-    }
-
-    /** See {@link Plan#weight}. */
-    int weight() {
-        return plan.weight();
-    }
-
     /** Null if a value is in any doubt. It throws if the values do not fit the statement. */
-    public @Nullable Bound bind(List<@Nullable Object> params) {
-        Instant now = Instant.now();
-        Arguments arguments = new Arguments(params, parameterCount, now);
+    public @Nullable Bound bind(List<@Nullable Object> params, Arguments arguments) {
         Pruning pruning = Pruning.inJava(arguments);
         Steps bound = steps == null
                 ? null
@@ -176,7 +165,7 @@ public final class Shape {
         if (keys.length == 0 || keys.length > MAX_KEYS) {
             return null;
         }
-        long first = wantsLatest ? Math.max(since, subject.timeOf(now.toEpochMilli() * 1_000 - LATEST_MICROS)) : since;
+        long first = wantsLatest ? Math.max(since, subject.timeOf(System.currentTimeMillis() * 1_000 - LATEST_MICROS)) : since;
         return new Bound(new Wanted(topic, keys, first), since, bound, arguments);
     }
 

@@ -292,22 +292,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
         }
     }
 
-    /** Empty for all but a valid SELECT of one table or view. It blocks, and checks nobody's rights. */
-    public Optional<PlainSelect> planPlainly(String sql, List<@Nullable Object> params, Deadline deadline) {
-        try {
-            return parse(sql) instanceof Command.Select(int start)
-                    ? selects.planPlainly(selects.parse(sql, start, deadline), params, deadline)
-                    : Optional.empty();
-        } catch (TidewaterException | StackOverflowError _) {
-            return Optional.empty();
-        }
-    }
-
-    /** Counts a statement that was answered without {@link #execute}. */
-    public void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
-        log.noteAnswered(sql, access, table, beganNanos, rows, null);
-    }
-
     /** {@code system.queries}. */
     public SystemTable queries() {
         return log.table();
@@ -315,15 +299,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public void close() {
-        log.close();
+        selects.planCache().close(); log.close();
     }
 
     QueryLog log() {
         return log;
     }
 
-    ReadyPlans readyPlans() {
-        return selects.readyPlans();
+    PlanCache planCache() { return selects.planCache();
     }
 
     private Selects selects() {

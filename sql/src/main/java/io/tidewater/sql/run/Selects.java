@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.task.Threads;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -44,6 +45,7 @@ import io.tidewater.sql.resolve.LiveViews;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.CommandParser;
+import io.tidewater.sql.statement.Command;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -76,8 +78,7 @@ final class Selects {
     private final ViewCompiler views;
     private final SystemTables systemTables;
     private final Planner planner;
-    private final SharedPlans sharedPlans = new SharedPlans();
-    private final ReadyPlans readyPlans;
+    private final PlanCache planCache;
     private final Admission admission;
     private final long smallRows;
 
@@ -95,7 +96,7 @@ final class Selects {
         this.views = views;
         this.systemTables = systemTables;
         this.planner = new Planner(engine);
-        this.readyPlans = new ReadyPlans(cluster);
+        this.planCache = new PlanCache(cluster, this::planForCache, Threads.platform("short-plan", 1));
         this.admission = new Admission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }
@@ -266,26 +267,14 @@ final class Selects {
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
     Planned planShared(int start, RunningQuery query) {
-        Deadline deadline = query.deadline();
+        Literals shape = query.request().changes() ? null : PlanCache.shapeOf(query.sql(), query.request().params());
+        CachedPlan cached = shape == null ? null : planCache.find(shape.sql());
         try {
-            Literals shape = query.request().changes()
-                    ? null
-                    : sharedPlans.repeatedShape(query.sql(), query.request().params());
-            if (shape != null) {
-                ParsedSelect statement = parse(shape.sql(), start, deadline);
-                Map<String, Source> sources = sources(
-                        statement,
-                        lookUp(statement, query.access(), deadline),
-                        table -> table.schema().version(),
-                        deadline);
-                Arguments arguments = new Arguments(shape.params(), statement.parameterCount(), query.startedAt());
-                Supplier<Plan> plan = () -> planner.plan(statement, sources, Set.of(), arguments, deadline);
-                if (sharedPlans.isSafe(shape, sources, deadline, plan)) {
-                    Planned planned = planAndKeep(shape.sql(), start, shape.params(), query);
-                    // Its cut may have another schema than the one that was judged.
-                    if (planned.sources.equals(sources)) {
-                        return planned;
-                    }
+            if (shape != null && cached != null && cached.standsFor(shape.params())) {
+                Planned planned = new Planned(parse(shape.sql(), start, query.deadline()), shape.params(), query, null);
+                // Its cut may have another schema than the one that was judged.
+                if (planned.sources.equals(cached.sources)) {
+                    return planned;
                 }
             }
         } catch (TidewaterException e) {
@@ -294,42 +283,15 @@ final class Selects {
                 throw e;
             }
         }
-        return planAndKeep(query.sql(), start, query.request().params(), query);
+        return plan(parse(query.sql(), start, query.deadline()), query);
     }
 
     Admission admission() {
         return admission;
     }
 
-    ReadyPlans readyPlans() {
-        return readyPlans;
-    }
-
-    /** If the statement suits trips, its next run will not come here. */
-    private Planned planAndKeep(String sql, int start, List<@Nullable Object> params, RunningQuery query) {
-        ParsedSelect written = parse(sql, start, query.deadline());
-        Planned planned = new Planned(written, params, query, null);
-        if (planned.readsStoredRows && ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
-            keep(sql, written, planned.arguments, query.deadline());
-        }
-        return planned;
-    }
-
-    private void keep(String sql, ParsedSelect written, Arguments arguments, Deadline deadline) {
-        try {
-            Map<String, Entry> entries = lookUp(written, Access.ALL, deadline);
-            Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
-            if (only != null && only.kind() != ObjectKind.PLAIN_VIEW && !DeadRows.mayBeIn(only.table())) {
-                Map<String, Source> sources =
-                        sources(written, entries, table -> table.schema().version(), deadline);
-                planner.planForAnyValues(written, sources, arguments, deadline)
-                        .filter(ReadyPlan::suits)
-                        .ifPresent(plan ->
-                                readyPlans.add(sql, new ReadyPlan(only.table(), plan, written.parameterCount())));
-            }
-        } catch (TidewaterException _) {
-            // This run has its own plan, under its cut's schema and with its own values.
-        }
+    PlanCache planCache() {
+        return planCache;
     }
 
     /** For a SELECT whose columns are converted before anyone sees them. */
@@ -337,22 +299,30 @@ final class Selects {
         return new Planned(statement, query.request().params(), query, target);
     }
 
-    /** Under the current schema, and for any caller, who will run it on the rows as they were written. */
-    Optional<PlainSelect> planPlainly(ParsedSelect statement, List<@Nullable Object> params, Deadline deadline) {
+    /** Empty unless it is a SELECT of one table or materialized view. */
+    private Optional<CachedPlan> planForCache(Literals text, Deadline deadline) {
+        if (!(CommandParser.parse(text.sql()) instanceof Command.Select(int start))) {
+            return Optional.empty();
+        }
+        ParsedSelect statement = parse(text.sql(), start, deadline);
         Map<String, Entry> entries = lookUp(statement, Access.ALL, deadline);
-        if (entries.size() != 1 || statement.references().size() != 1) {
+        Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
+        if (only == null || only.kind() == ObjectKind.PLAIN_VIEW || statement.references().size() != 1) {
             return Optional.empty();
         }
-        TableDefinition table = entries.values().iterator().next().table();
-        if (DeadRows.mayBeIn(table)) {
-            return Optional.empty();
-        }
-        Arguments arguments = new Arguments(params, statement.parameterCount(), Instant.now());
-        Map<String, Source> sources =
-                sources(statement, entries, _ -> table.schema().version(), deadline);
+        TableDefinition table = only.table();
+        int parameterCount = statement.parameterCount();
+        Arguments arguments = new Arguments(text.params(), parameterCount, Instant.now());
+        Map<String, Source> sources = sources(statement, entries, _ -> table.schema().version(), deadline);
         boolean hasDates = TextParameters.hasDates(statement, sources.values());
-        return planner.planPlainly(statement, sources, arguments, deadline)
-                .map(plan -> new PlainSelect(table, plan, statement.parameterCount(), hasDates));
+        return Optional.of(new CachedPlan(
+                table,
+                sources,
+                parameterCount,
+                planner.planPlainly(statement, sources, arguments, deadline)
+                        .map(plan -> new PlainSelect(table, plan, parameterCount, hasDates))
+                        .orElse(null),
+                planner.planForAnyValues(statement, sources, arguments, deadline).orElse(null)));
     }
 
     /** Under the tables' current schemas. */

@@ -1,5 +1,6 @@
-package io.tidewater.reads.statement;
+package io.tidewater.sql.run;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.schema.Column;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ShapesTest {
+class PlanCacheTest {
     private static final int STATEMENTS = 500;
 
     private final Cluster cluster = (Cluster) Proxy.newProxyInstance(
@@ -36,15 +37,16 @@ class ShapesTest {
                 .mapToObj(page -> new Literals("SELECT * FROM t WHERE c3 = $1 OFFSET " + page, List.of(1L)))
                 .toList();
         try (Threads threads = Threads.platform("planner", 1)) {
-            Shapes shapes = new Shapes(cluster, (_, _, _) -> Optional.of(select), threads);
+            CachedPlan plan = new CachedPlan(select.table(), Map.of(), 1, select, null);
+PlanCache cache = new PlanCache(cluster, (_, _) -> Optional.of(plan), threads);
             for (Literals page : pages) {
                 // A statement is planned when it comes again.
-                shapes.consider(page).join();
-                shapes.consider(page).join();
+                cache.consider(page, false).join();
+                cache.consider(page, false).join();
             }
 
             long remembered = pages.stream()
-                    .filter(page -> shapes.consider(page).join() instanceof Optional<?> shape && shape.isPresent())
+                    .filter(page -> cache.consider(page, false).join() instanceof Optional<?> kept && kept.isPresent())
                     .count();
 
             assertThat(remembered).isBetween(least, most);

@@ -1,0 +1,154 @@
+package io.tidewater.sql.run;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.Deadline;
+import java.util.Objects;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.scan.batch.BatchScheduler;
+import io.tidewater.scan.batch.ReadRequest;
+import io.tidewater.scan.batch.ReadResult;
+import io.tidewater.scan.coordinator.ScanSource;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.ShortReads;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.direct.DirectStream;
+import io.tidewater.sql.direct.Steps;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Literals;
+import io.tidewater.sql.plan.Read;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+import io.tidewater.sql.plan.Plan;
+
+/** Turns short statements that need no DuckDB into reads for the {@link BatchScheduler}, and their rows into results. */
+public final class BatchedReads implements ShortReadPath {
+    private static final long[] NO_POSITIONS = new long[0];
+    private static final int MAX_DOUBLINGS = 6;
+    private static final long TRUST_MILLIS = 3_000;
+
+    private final Readers readers;
+    private final ScanSource scans;
+    private final BatchScheduler scheduler;
+    private final Counters counters;
+
+    public BatchedReads(Metrics metrics, Readers readers, ScanSource scans, BatchScheduler scheduler) {
+        this.readers = readers;
+        this.scans = scans;
+        this.scheduler = scheduler;
+        this.counters = new Counters(
+                metrics.counter("trip_reads_total", "Statements that were answered in a batch"),
+                metrics.counter("trip_reads_declined_total", "Statements that ran by themselves after waiting for a batch"),
+                metrics.counter("trip_refusals_total", "Short reads refused because too many waited for a batch"));
+    }
+
+    @Override
+    public Optional<Prepared> prepare(String sql, CachedPlan cached) {
+        return Optional.ofNullable(cached.inJava)
+                .filter(plan -> looksShort(plan.reads().getFirst()))
+                .map(plan -> new Statement(cached.table, plan));
+    }
+
+    @Override
+    public Counters counters() {
+        return counters;
+    }
+
+    private static boolean looksShort(Read read) {
+        return switch (read) {
+            case Read.Scan scan -> scan.isNarrow();
+            case Read.View view -> view.limit().count() == null || !view.conditions().isEmpty();
+            case Read.Search _ -> true;
+            default -> false;
+        };
+    }
+
+    private final class Statement implements Prepared {
+        private final TableDefinition table;
+        private final Plan plan;
+        private final Read read;
+        private final List<ColumnType> inputTypes;
+        private final AtomicInteger declinedInARow = new AtomicInteger();
+        private final AtomicInteger toSkip = new AtomicInteger();
+        private volatile long answeredMillis = Deadline.nowMillis();
+
+        Statement(TableDefinition table, Plan plan) {
+            this.table = table;
+            this.plan = plan;
+            this.read = plan.reads().getFirst();
+            this.inputTypes = read.columns().stream().map(ResultColumn::carrier).toList();
+        }
+
+        @Override
+        public @Nullable CompletableFuture<Optional<Answer>> run(List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+            if (timeoutMillis < BatchScheduler.LEAST_TIMEOUT_MILLIS || (toSkip.get() > 0 && toSkip.getAndDecrement() > 0)) {
+                return null;
+            }
+            Pruning pruning = Pruning.inJava(arguments);
+            Steps steps = Steps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters).orElse(null);
+            ReadRequest<?, ?> request = steps == null ? null : requestOf(pruning, new Requests(arguments));
+            if (steps == null || request == null) {
+                return null;
+            }
+            return scheduler.submit(request, timeoutMillis).thenApply(result -> {
+                Optional<Answer> answer = result.map(rows -> finish(steps, rows));
+                adjustSkipping(answer.isPresent());
+                return answer;
+            });
+        }
+
+        private @Nullable ReadRequest<?, ?> requestOf(Pruning pruning, Requests requests) {
+            Floors floors = readers.catalog().knownFloors(table);
+            Pruning.Result pruned = pruning.filters(read.conditions());
+            if (floors == null || !pruned.exact()) {
+                return null;
+            }
+            Cut open = new Cut(table.id(), NO_POSITIONS, table.schema().version(), floors);
+            return switch (read) {
+                case Read.Scan scan -> scans.request(table, requests.scan(scan, pruned, Map.of(), open, null));
+                case Read.View view -> readers.views().batchRequest(requests.view(view, pruned, open, null));
+                case Read.Search search ->
+                    requests.search(search, pruned, open, null)
+                            .filter(_ -> requests.seeksText(search))
+                            .map(readers.searches()::batchRequest)
+                            .orElse(null);
+                default -> null;
+            };
+        }
+
+        private @Nullable Answer finish(Steps steps, ReadResult result) {
+            List<ColumnBatch> rows = DirectStream.finish(steps, inputTypes, result.rows());
+            QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);
+            return rows == null ? null : new Answer(new QueryPage(head, rows, 0), result.lastNode());
+        }
+
+        /**
+         * A statement whose results are always too large would waste a batch each time, so twice as many of its runs skip batches
+         * after each that is declined. While others are answered, that would turn each miss into many.
+         */
+        private void adjustSkipping(boolean isAnswered) {
+            long nowMillis = Deadline.nowMillis();
+            if (isAnswered) {
+                answeredMillis = nowMillis;
+                declinedInARow.set(0);
+                toSkip.set(0);
+            } else if (nowMillis - answeredMillis >= TRUST_MILLIS) {
+                toSkip.set((1 << declinedInARow.getAndUpdate(count -> Math.min(count + 1, MAX_DOUBLINGS))) - 1);
+            }
+        }
+    }
+}

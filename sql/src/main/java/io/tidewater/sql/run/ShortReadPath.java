@@ -1,0 +1,33 @@
+package io.tidewater.sql.run;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.sql.plan.Arguments;
+
+/** A way to answer statements with a {@link CachedPlan}. Rights, tokens and the query log are the {@link ShortReadRouter}'s job. No call blocks. */
+public interface ShortReadPath {
+    /** One statement, made ready for this path. Any thread may run it. */
+    interface Prepared {
+        /**
+         * Reads at a cut with all that was replicated before this call. It gives null, or throws, if these values do not suit the path.
+         * The result is empty if the path declines the statement after all.
+         */
+        @Nullable
+        CompletableFuture<Optional<Answer>> run(List<@Nullable Object> params, Arguments arguments, int timeoutMillis);
+    }
+
+    /** @param lastNode the node that it waited for longest, if that is known */
+    record Answer(QueryPage page, @Nullable String lastNode) {}
+
+    /** How the statements that it began have ended. */
+    record Counters(LongAdder answered, LongAdder declined, LongAdder refused) {}
+
+    /** Empty if no values would suit the path. */
+    Optional<Prepared> prepare(String sql, CachedPlan plan);
+
+    Counters counters();
+}

@@ -1,0 +1,198 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.spi.sql.Access;
+import io.tidewater.core.batch.ColumnBatch;
+import java.util.concurrent.CompletableFuture;
+import io.tidewater.core.Cut;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import io.tidewater.sql.plan.Literals;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import java.util.concurrent.Semaphore;
+import io.tidewater.spi.sql.ShortReads;
+import java.util.function.Supplier;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.run.ShortReadPath.Answer;
+
+/**
+ * Offers each repeated statement to the {@link ShortReadPath}s in turn, without blocking any thread. Whatever is unusual, and every
+ * error in the statement or its rights, is left to {@link Coordinator}, which runs it by itself.
+ */
+public final class ShortReadRouter implements ShortReads {
+    private static final CompletableFuture<Optional<QueryPage>> DECLINED = CompletableFuture.completedFuture(Optional.empty());
+
+    /** Each asks every leader. */
+    private static final int MAX_TOKEN_CHECKS = 16;
+
+    record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
+
+    private final PlanCache plans;
+    private final QueryLog log;
+    private final Supplier<Cuts> cuts;
+    private final List<ShortReadPath> paths;
+    private final Semaphore tokenChecks = new Semaphore(MAX_TOKEN_CHECKS);
+
+    /** @param paths the cheapest first */
+    public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
+        this.plans = coordinator.planCache();
+        this.log = coordinator.log();
+        this.cuts = cuts;
+        this.paths = paths;
+    }
+
+    @Override
+    public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
+        return request.sql().length() > PlanCache.MAX_SQL_CHARS ? DECLINED : new Attempt(request, access).start();
+    }
+
+    private final class Attempt {
+        private final QueryRequest request;
+        private final Access access;
+        private final Literals written;
+        private final long beganNanos = System.nanoTime();
+
+        Attempt(QueryRequest request, Access access) {
+            this.request = request;
+            this.access = access;
+            this.written = new Literals(request.sql(), request.params());
+        }
+
+        /** Statements that no path can take are planned too, so that they can share a plan when they run by themselves. */
+        CompletableFuture<Optional<QueryPage>> start() {
+            CachedPlan plan = plans.find(written.sql());
+            if (plan != null) {
+                return run(plan, written);
+            }
+            // Of the other kinds of statement, only this one comes often enough to be worth ruling out here.
+if (written.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) { return DECLINED; }
+Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
+            plan = plans.find(shape.sql());
+            if (plan != null) {
+                return run(plan, shape);
+            }
+            return plans.consider(shape, request.readsFreshly()).thenCompose(_ -> run(plans.find(shape.sql()), shape));
+        }
+
+        private CompletableFuture<Optional<QueryPage>> run(@Nullable CachedPlan plan, Literals statement) {
+            if (plan == null || !request.readsFreshly() || !access.allows(Access.Right.READ, plan.table)) {
+                return DECLINED;
+            }
+            CompletableFuture<Optional<QueryPage>> answer = offer(plan, statement, routesOf(plan, statement.sql()).iterator());
+            if (answer == null && !statement.sql().equals(written.sql())) {
+                // A literal can suit a path where a parameter in its place does not.
+                var _ = plans.consider(written, false);
+            }
+            return answer == null ? DECLINED : answer;
+        }
+
+        /** Null if none of the routes takes the statement. */
+        private @Nullable CompletableFuture<Optional<QueryPage>> offer(CachedPlan plan, Literals statement, Iterator<Route> routes) {
+            while (routes.hasNext()) {
+                Route route = routes.next();
+                CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
+                if (running != null) {
+                    return running.whenComplete((_, failure) -> countRefusal(route, failure))
+                            .thenCompose(answer -> {
+                                if (answer.isPresent() && mayHaveTokens(cutOf(answer.get()), request.after())) {
+                                    return finish(route, plan.table, answer.get());
+                                }
+                                route.counters().declined().increment();
+                                return Objects.requireNonNullElse(offer(plan, statement, routes), DECLINED);
+                            });
+                }
+            }
+            return null;
+        }
+
+        private @Nullable CompletableFuture<Optional<Answer>> begin(Route route, CachedPlan plan, List<@Nullable Object> params) {
+            try {
+                return route.statement().run(params, new Arguments(params, plan.parameterCount, Instant.now()), leftMillis());
+            } catch (TidewaterException _) {
+                return null;
+            }
+        }
+
+        /** Only a leader can tell whether a token of an earlier epoch survived. If it did, the rows that were read have it. */
+        private CompletableFuture<Optional<QueryPage>> finish(Route route, TableDefinition table, Answer answer) {
+            if (cutOf(answer).provesAll(request.after())) {
+                return CompletableFuture.completedFuture(logged(route, table, answer));
+            }
+            return survived(table.id()).thenApply(isProved -> {
+                if (isProved) {
+                    return logged(route, table, answer);
+                }
+                route.counters().declined().increment();
+                return Optional.empty();
+            });
+        }
+
+        private CompletableFuture<Boolean> survived(long tableId) {
+            if (!tokenChecks.tryAcquire()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return cuts.get()
+                    .choose(tableId, request.after(), List.of(), false, Deadline.afterMillis(leftMillis() / 2))
+                    .handle((_, failure) -> {
+                        tokenChecks.release();
+                        return failure == null;
+                    });
+        }
+
+        private Optional<QueryPage> logged(Route route, TableDefinition table, Answer answer) {
+            long rows = 0;
+            for (ColumnBatch batch : answer.page().batches()) {
+                rows += batch.rowCount();
+            }
+            route.counters().answered().increment();
+            log.noteAnswered(request.sql(), access, table, beganNanos, rows, answer.lastNode());
+            return Optional.of(answer.page());
+        }
+
+        private int leftMillis() {
+            return request.begunAt(beganNanos).timeoutMillis();
+        }
+    }
+
+    private List<Route> routesOf(CachedPlan plan, String sql) {
+        List<Route> routes = plan.routes;
+        if (routes == null) {
+            // Every path gives rows as they were written, also those that have since been replaced or deleted.
+routes = paths.stream().filter(_ -> !DeadRows.mayBeIn(plan.table))
+                    .flatMap(path -> path.prepare(sql, plan).map(ready -> new Route(ready, path.counters())).stream())
+                    .toList();
+            plan.routes = routes;
+        }
+        return routes;
+    }
+
+    private static void countRefusal(Route route, @Nullable Throwable failure) {
+        if (failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED) {
+            route.counters().refused().increment();
+        }
+    }
+
+    private static Cut cutOf(Answer answer) {
+        return Objects.requireNonNull(answer.page().head()).cut().cuts().getFirst();
+    }
+
+    /** Whether the cut has the tokens' rows of its table, unless those were lost. */
+    private static boolean mayHaveTokens(Cut cut, List<Token> tokens) {
+        return cut.provesAll(tokens)
+                || tokens.stream()
+                        .flatMap(Token::allMarks)
+                        .filter(mark -> mark.tableId() == cut.tableId())
+                        .allMatch(mark -> mark.partition() < cut.partitionCount() && mark.position() <= cut.position(mark.partition()));
+    }
+}
