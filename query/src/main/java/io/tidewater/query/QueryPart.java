@@ -1,7 +1,5 @@
 package io.tidewater.query;
 
-import io.tidewater.sql.run.BatchedReads;
-import io.tidewater.sql.run.ShortReadRouter;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
@@ -34,8 +32,10 @@ import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
+import io.tidewater.sql.run.ShortReadRouter;
 import io.tidewater.sql.statement.Tokens;
 import java.util.List;
 import java.util.Optional;
@@ -65,8 +65,7 @@ public final class QueryPart implements AutoCloseable {
             ShortReadRouter router,
             BatchScheduler batches,
             List<BatchWorker<?, ?>> batchWorkers) {
-        this.shortReads =
-                ((ShortReads) QueryPart::countAgainstQuota).orElse(router);
+        this.shortReads = ((ShortReads) QueryPart::countAgainstQuota).orElse(router);
         this.batchWorkers = batchWorkers;
         this.mirrored = mirrored;
         this.batches = batches;
@@ -101,8 +100,8 @@ public final class QueryPart implements AutoCloseable {
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
         MirroredReads mirrored = new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), engine);
-BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
-return new QueryPart(
+        BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
+        return new QueryPart(
                 scans,
                 derived,
                 coordinator,

@@ -1,35 +1,25 @@
 package io.tidewater.reads;
 
-import io.tidewater.sql.run.CachedPlan;
-import io.tidewater.sql.run.ShortReadPath;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.reads.mirror.Found;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.mirror.Sources;
 import io.tidewater.reads.statement.Shape;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
-import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.ShortReads;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
-import io.tidewater.sql.plan.Literals;
-import io.tidewater.sql.run.Coordinator;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.run.CachedPlan;
+import io.tidewater.sql.run.ShortReadPath;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-
-import io.tidewater.sql.plan.Arguments;
 
 /** Answers lookups and reads of views from mirrors. It declines whatever is unusual, and fails only with OVERLOADED. */
 public final class MirroredReads implements ShortReadPath, AutoCloseable {
@@ -52,7 +42,8 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         Metrics metrics = sources.node().metrics();
         this.counters = new Counters(
                 metrics.counter("short_reads_total", "Statements that were answered from a mirror"),
-                metrics.counter("short_reads_declined_total", "Statements of a mirror's shape that took the general path"),
+                metrics.counter(
+                        "short_reads_declined_total", "Statements of a mirror's shape that took the general path"),
                 metrics.counter("short_reads_refused_total", "Reads refused because too many waited for mirrors"));
     }
 
@@ -76,7 +67,8 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         mirrors.close();
     }
 
-    private @Nullable CompletableFuture<Optional<Answer>> run(Shape shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+    private @Nullable CompletableFuture<Optional<Answer>> run(
+            Shape shape, List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
         if (open.get() >= MirrorService.MAX_OPEN_READS) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("Too many reads are waiting for mirrors"));
         }

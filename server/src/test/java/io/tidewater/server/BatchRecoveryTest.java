@@ -59,7 +59,7 @@ class BatchRecoveryTest {
             assertThat(cluster.metric(0, "trip_remainder_scans_total")).isEqualTo(scans + KEYS);
 
             // Nor can it make pieces of its new rows.
-            write();
+            List<Token> ofFirstEpochs = write();
             assertThat(List.of(VIEW, SEARCH)).allMatch(this::isBatched);
             assertThat(cluster.metric(0, "trip_remainder_scans_total")).isGreaterThan(scans + KEYS);
             emptied.clear();
@@ -67,6 +67,16 @@ class BatchRecoveryTest {
             // The others must fetch its files.
             cluster.stop(2);
             assertThat(isBatched(LOOKUP)).isTrue();
+
+            // Its partitions have new epochs, whose positions do not prove the earlier tokens.
+            long answered = cluster.metric(0, "trip_reads_total");
+            List<String> after = ofFirstEpochs.stream().map(Token::toString).toList();
+            JsonNode answer = cluster.post(0, "/v1/sql", Map.of("sql", LOOKUP, "params", List.of(1), "after", after))
+                    .ok();
+            assertThat(Token.parse(answer.get("cut").asText()).cuts().getFirst().provesAll(ofFirstEpochs))
+                    .isFalse();
+            assertThat(answer.get("rows").get(0)).map(JsonNode::asInt).containsExactly(writes, writes);
+            assertThat(cluster.metric(0, "trip_reads_total")).isEqualTo(answered + 1);
         }
     }
 

@@ -9,6 +9,7 @@ import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.task.PageWait;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
@@ -178,8 +179,8 @@ final class Shares {
 
     /** Fails if the node fails, freezes or is declared down. */
     <T> T await(String node, CompletableFuture<T> reply) {
-        return ReplyWait.await(
-                peers,
+        return PageWait.await(
+                peers.fanout(),
                 node,
                 reply,
                 deadline,

@@ -1,12 +1,14 @@
 package io.tidewater.peers.fanout;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.peers.fanout.FanoutProtocol.Answer;
 import io.tidewater.peers.fanout.FanoutProtocol.Call;
 import io.tidewater.peers.fanout.FanoutProtocol.Question;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Calls;
+import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.node.LateNodes;
@@ -28,6 +30,9 @@ public final class TreeFanout implements Fanout {
 
     private static final int MAX_ATTEMPTS = 3;
 
+    private static final GroupMethod<Empty, Empty, Empty> PING =
+            new GroupMethod<>(792, "ping", Codecs.NOTHING, Codecs.NOTHING, Codecs.NOTHING);
+
     /** Where its counters go. */
     public interface Gauges {
         void gauge(String name, String help, DoubleSupplier value);
@@ -45,6 +50,7 @@ public final class TreeFanout implements Fanout {
         this.links = new Links(peers, timer, traffic);
         this.answerer = new Answerer(self, links, timer, traffic);
         answerer.listenOn(peers);
+        answerer.serve(PING, (_, _, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
     @Override
@@ -72,6 +78,11 @@ public final class TreeFanout implements Fanout {
     @Override
     public LateNodes lateNodes() {
         return lateNodes;
+    }
+
+    @Override
+    public CompletableFuture<?> ping(String node, Deadline deadline) {
+        return ask(PING, Empty.VALUE, node, Empty.VALUE, deadline);
     }
 
     /** For tests that run so many nodes on so few cores that a healthy one can be silent for a second. */

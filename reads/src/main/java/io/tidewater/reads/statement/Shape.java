@@ -27,7 +27,6 @@ import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Step;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.run.Pruning;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +48,11 @@ public final class Shape {
     /** A statement that wants a key's latest rows looks this far back first. */
     private static final long LATEST_MICROS = TimeUnit.MINUTES.toMicros(5);
 
-    
     private final Plan plan;
 
     /** Null if DuckDB must finish the statement. */
     private final @Nullable List<Step> steps;
 
-    
     private final boolean hasDates;
     private final Topic topic;
     private final Subject subject;
@@ -67,10 +64,9 @@ public final class Shape {
 
     private Shape(
             PlainSelect select, @Nullable List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
-        
+
         this.plan = select.plan();
 
-        
         this.hasDates = select.hasDates();
         Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
         boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
@@ -165,7 +161,9 @@ public final class Shape {
         if (keys.length == 0 || keys.length > MAX_KEYS) {
             return null;
         }
-        long first = wantsLatest ? Math.max(since, subject.timeOf(System.currentTimeMillis() * 1_000 - LATEST_MICROS)) : since;
+        long first = wantsLatest
+                ? Math.max(since, subject.timeOf(System.currentTimeMillis() * 1_000 - LATEST_MICROS))
+                : since;
         return new Bound(new Wanted(topic, keys, first), since, bound, arguments);
     }
 

@@ -1,10 +1,10 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.task.PageWait;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.Order;
 import io.tidewater.scan.task.ScanProtocol.Page;
@@ -12,7 +12,6 @@ import io.tidewater.scan.task.ScanProtocol.RunId;
 import io.tidewater.scan.task.ScanProtocol.Share;
 import io.tidewater.scan.task.ScanProtocol.Started;
 import io.tidewater.scan.task.ScanProtocol.Task;
-import io.tidewater.scan.task.ScanProtocol.TaskId;
 import io.tidewater.spi.node.Peers;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** A coordinator's end of one task. Its first page comes through the fan-out, and any others straight from its node. */
 final class RemoteTask {
     private static final long CANCEL_MILLIS = 10_000;
-
-    /** A node that owes a page for this long is asked whether it lives, and again as often. */
-    private static final long PROBE_MILLIS = 2_000;
-
-    private static final int MAX_MISSED_PROBES = 2;
 
     private record Run(long number, boolean isOnePage) {}
 
@@ -101,7 +95,7 @@ final class RemoteTask {
             if (page.end() != null) {
                 return page.end();
             }
-            page = awaitPage(next(new RunId(task.id(), run.number())));
+            page = PageWait.await(peers.fanout(), node, next(new RunId(task.id(), run.number())), deadline, () -> true);
             forgetAwaited();
         }
     }
@@ -120,34 +114,7 @@ final class RemoteTask {
 
     /** For a node that is down, whose next page would otherwise be awaited until the deadline. */
     void abandon() {
-        fail(QueryErrors.of(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node)));
-    }
-
-    /** A page may take long, and without a quorum the controller cannot say that its node has frozen. The fan-out can. */
-    private Page awaitPage(CompletableFuture<Page> page) {
-        for (int missed = 0; missed < MAX_MISSED_PROBES; ) {
-            Deadline patience = deadline.atMostMillis(PROBE_MILLIS);
-            if (isDoneBy(page, patience) || deadline.hasPassed()) {
-                return deadline.await(page);
-            }
-            // No task has this ID.
-            CompletableFuture<Empty> probe = cancel(TaskId.random());
-            isDoneBy(CompletableFuture.anyOf(page, probe), deadline);
-            missed = probe.isCompletedExceptionally() && !page.isDone() ? missed + 1 : 0;
-        }
-        abandon();
-        return deadline.await(page);
-    }
-
-    private static boolean isDoneBy(CompletableFuture<?> future, Deadline limit) {
-        try {
-            limit.await(future.handle((_, _) -> true));
-        } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.TIMEOUT) {
-                throw e;
-            }
-        }
-        return future.isDone();
+        fail(PageWait.stoppedAnswering(node));
     }
 
     private synchronized boolean isUnsent() {
@@ -195,11 +162,7 @@ final class RemoteTask {
     }
 
     private void stopWorker() {
-        var _ = cancel(task.id());
-    }
-
-    private CompletableFuture<Empty> cancel(TaskId id) {
-        return peers.fanout()
-                .ask(ScanProtocol.CANCEL, Empty.VALUE, node, id.value(), Deadline.afterMillis(CANCEL_MILLIS));
+        var _ = peers.fanout()
+                .ask(ScanProtocol.CANCEL, Empty.VALUE, node, task.id().value(), Deadline.afterMillis(CANCEL_MILLIS));
     }
 }

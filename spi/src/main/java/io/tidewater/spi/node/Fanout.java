@@ -34,6 +34,9 @@ public interface Fanout {
     <C, P, R> Map<String, CompletableFuture<R>> ask(
             GroupMethod<C, P, R> method, C common, Map<String, P> partsByNode, Deadline deadline);
 
+    /** A question that the node's network thread answers, however busy the node is. It fails like any other. */
+    CompletableFuture<?> ping(String node, Deadline deadline);
+
     /** Asks one node, by the same route. */
     default <C, P, R> CompletableFuture<R> ask(
             GroupMethod<C, P, R> method, C common, String node, P part, Deadline deadline) {

@@ -1,39 +1,30 @@
 package io.tidewater.sql.run;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.tidewater.core.schema.ColumnType;
-import io.tidewater.core.Deadline;
-import java.util.Objects;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.batch.ReadResult;
 import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.spi.node.Metrics;
-import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
-import io.tidewater.sql.plan.Literals;
+import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-
-import io.tidewater.sql.plan.Plan;
 
 /** Turns short statements that need no DuckDB into reads for the {@link BatchScheduler}, and their rows into results. */
 public final class BatchedReads implements ShortReadPath {
@@ -52,7 +43,8 @@ public final class BatchedReads implements ShortReadPath {
         this.scheduler = scheduler;
         this.counters = new Counters(
                 metrics.counter("trip_reads_total", "Statements that were answered in a batch"),
-                metrics.counter("trip_reads_declined_total", "Statements that ran by themselves after waiting for a batch"),
+                metrics.counter(
+                        "trip_reads_declined_total", "Statements that ran by themselves after waiting for a batch"),
                 metrics.counter("trip_refusals_total", "Short reads refused because too many waited for a batch"));
     }
 
@@ -71,7 +63,8 @@ public final class BatchedReads implements ShortReadPath {
     private static boolean looksShort(Read read) {
         return switch (read) {
             case Read.Scan scan -> scan.isNarrow();
-            case Read.View view -> view.limit().count() == null || !view.conditions().isEmpty();
+            case Read.View view ->
+                view.limit().count() == null || !view.conditions().isEmpty();
             case Read.Search _ -> true;
             default -> false;
         };
@@ -94,12 +87,15 @@ public final class BatchedReads implements ShortReadPath {
         }
 
         @Override
-        public @Nullable CompletableFuture<Optional<Answer>> run(List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
-            if (timeoutMillis < BatchScheduler.LEAST_TIMEOUT_MILLIS || (toSkip.get() > 0 && toSkip.getAndDecrement() > 0)) {
+        public @Nullable CompletableFuture<Optional<Answer>> run(
+                List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+            if (timeoutMillis < BatchScheduler.LEAST_TIMEOUT_MILLIS
+                    || (toSkip.get() > 0 && toSkip.getAndDecrement() > 0)) {
                 return null;
             }
             Pruning pruning = Pruning.inJava(arguments);
-            Steps steps = Steps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters).orElse(null);
+            Steps steps = Steps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters)
+                    .orElse(null);
             ReadRequest<?, ?> request = steps == null ? null : requestOf(pruning, new Requests(arguments));
             if (steps == null || request == null) {
                 return null;

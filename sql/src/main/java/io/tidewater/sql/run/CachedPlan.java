@@ -1,20 +1,20 @@
 package io.tidewater.sql.run;
 
-import java.util.ArrayList;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Conditions.Condition;
+import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.plan.Step;
-import io.tidewater.sql.plan.Arguments;
-import io.tidewater.sql.plan.Conditions.Condition;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What is known of a SELECT of one table or view, whatever its parameters' values. Any thread may use it. */
 public final class CachedPlan {
@@ -30,12 +30,21 @@ public final class CachedPlan {
     /** What the router's paths have made of it. Two threads may both set it, to no harm. */
     volatile @Nullable List<ShortReadRouter.Route> routes;
 
-    CachedPlan(TableDefinition table, Map<String, Source> sources, int parameterCount, @Nullable PlainSelect plain, @Nullable Plan pushedDown) {
+    CachedPlan(
+            TableDefinition table,
+            Map<String, Source> sources,
+            int parameterCount,
+            @Nullable PlainSelect plain,
+            @Nullable Plan pushedDown) {
         this.table = table;
         this.sources = sources;
         this.parameterCount = parameterCount;
         this.plain = plain;
-        this.inJava = pushedDown != null && pushedDown.steps() != null && pushedDown.reads().getFirst().needsNoEngine() ? pushedDown : null;
+        this.inJava = pushedDown != null
+                        && pushedDown.steps() != null
+                        && pushedDown.reads().getFirst().needsNoEngine()
+                ? pushedDown
+                : null;
     }
 
     public Optional<PlainSelect> plain() {
@@ -59,7 +68,9 @@ public final class CachedPlan {
             }
         }
         return Pruning.inJava(arguments).exactFilters(conditions).isPresent()
-                && (read instanceof Read.Search search ? new Requests(arguments).seeksText(search) : !conditions.isEmpty());
+                && (read instanceof Read.Search search
+                        ? new Requests(arguments).seeksText(search)
+                        : !conditions.isEmpty());
     }
 
     /** See {@link Plan#weight}. */

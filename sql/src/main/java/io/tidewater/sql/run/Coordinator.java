@@ -23,8 +23,6 @@ import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
@@ -40,7 +38,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs each kind of statement, with this node as its coordinator. */
 public final class Coordinator implements SqlService, AutoCloseable {
@@ -299,14 +296,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public void close() {
-        selects.planCache().close(); log.close();
+        selects.planCache().close();
+        log.close();
     }
 
     QueryLog log() {
         return log;
     }
 
-    PlanCache planCache() { return selects.planCache();
+    PlanCache planCache() {
+        return selects.planCache();
     }
 
     private Selects selects() {

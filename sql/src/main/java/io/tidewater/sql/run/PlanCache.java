@@ -1,17 +1,18 @@
 package io.tidewater.sql.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import io.tidewater.core.Deadline;
-import java.util.List;
-import io.tidewater.sql.plan.Literals;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.plan.Literals;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The plans of the repeated SELECTs of one table or view, by their text. Mirrors, batches and statements that run by themselves all
  * use it. A statement is planned in the background, and those that come meanwhile wait for that. Any thread may call.
@@ -32,7 +33,8 @@ final class PlanCache implements AutoCloseable {
     /** In a larger cluster, running a statement by itself costs more than planning it in vain does. */
     private static final int SMALL_CLUSTER_NODES = 8;
 
-    private static final CompletableFuture<Optional<CachedPlan>> NONE = CompletableFuture.completedFuture(Optional.empty());
+    private static final CompletableFuture<Optional<CachedPlan>> NONE =
+            CompletableFuture.completedFuture(Optional.empty());
 
     /** Plans under the current definitions, and checks nobody's rights. It blocks. */
     interface Loader {
@@ -72,7 +74,8 @@ final class PlanCache implements AutoCloseable {
     @Nullable
     CachedPlan find(String sql) {
         Entry entry = entries.getIfPresent(sql);
-        CachedPlan plan = entry == null ? null : entry.plan().getNow(Optional.empty()).orElse(null);
+        CachedPlan plan =
+                entry == null ? null : entry.plan().getNow(Optional.empty()).orElse(null);
         if (plan == null) {
             return null;
         }

@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.task.Threads;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -25,6 +24,7 @@ import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
@@ -43,9 +43,9 @@ import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
 import io.tidewater.sql.resolve.LiveViews;
 import io.tidewater.sql.run.Names.Entry;
+import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.CommandParser;
-import io.tidewater.sql.statement.Command;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +53,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -110,9 +109,6 @@ final class Selects {
         private final Map<String, Source> sources;
         private final Inputs inputs;
 
-        /** Whether no row is dead or signed. No other plan may be kept for a shortcut. */
-        private final boolean readsStoredRows;
-
         private Plan plan;
 
         private Planned(
@@ -139,7 +135,6 @@ final class Selects {
                             sources(parsed, entries, table -> table.schema().version(), deadline),
                             query.request(),
                             deadline));
-            readsStoredRows = !query.request().changes() && tables.stream().noneMatch(DeadRows::mayBeIn);
             query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
@@ -267,7 +262,9 @@ final class Selects {
 
     /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
     Planned planShared(int start, RunningQuery query) {
-        Literals shape = query.request().changes() ? null : PlanCache.shapeOf(query.sql(), query.request().params());
+        Literals shape = query.request().changes()
+                ? null
+                : PlanCache.shapeOf(query.sql(), query.request().params());
         CachedPlan cached = shape == null ? null : planCache.find(shape.sql());
         try {
             if (shape != null && cached != null && cached.standsFor(shape.params())) {
@@ -307,13 +304,16 @@ final class Selects {
         ParsedSelect statement = parse(text.sql(), start, deadline);
         Map<String, Entry> entries = lookUp(statement, Access.ALL, deadline);
         Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
-        if (only == null || only.kind() == ObjectKind.PLAIN_VIEW || statement.references().size() != 1) {
+        if (only == null
+                || only.kind() == ObjectKind.PLAIN_VIEW
+                || statement.references().size() != 1) {
             return Optional.empty();
         }
         TableDefinition table = only.table();
         int parameterCount = statement.parameterCount();
         Arguments arguments = new Arguments(text.params(), parameterCount, Instant.now());
-        Map<String, Source> sources = sources(statement, entries, _ -> table.schema().version(), deadline);
+        Map<String, Source> sources =
+                sources(statement, entries, _ -> table.schema().version(), deadline);
         boolean hasDates = TextParameters.hasDates(statement, sources.values());
         return Optional.of(new CachedPlan(
                 table,
@@ -322,7 +322,8 @@ final class Selects {
                 planner.planPlainly(statement, sources, arguments, deadline)
                         .map(plan -> new PlainSelect(table, plan, parameterCount, hasDates))
                         .orElse(null),
-                planner.planForAnyValues(statement, sources, arguments, deadline).orElse(null)));
+                planner.planForAnyValues(statement, sources, arguments, deadline)
+                        .orElse(null)));
     }
 
     /** Under the tables' current schemas. */

@@ -1,12 +1,12 @@
 package io.tidewater.sql.run;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.sql.plan.Arguments;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A way to answer statements with a {@link CachedPlan}. Rights, tokens and the query log are the {@link ShortReadRouter}'s job. No call blocks. */
 public interface ShortReadPath {

@@ -1,37 +1,38 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.sql.Access;
-import io.tidewater.core.batch.ColumnBatch;
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.core.Cut;
-import io.tidewater.spi.stage.Cuts;
-import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.ShortReads;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Literals;
+import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.run.ShortReadPath.Answer;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
-import io.tidewater.sql.plan.Literals;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import io.tidewater.core.protocol.QueryPage;
-import io.tidewater.core.protocol.QueryRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import io.tidewater.spi.sql.ShortReads;
 import java.util.function.Supplier;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
-import io.tidewater.sql.plan.Arguments;
-import io.tidewater.sql.run.ShortReadPath.Answer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers each repeated statement to the {@link ShortReadPath}s in turn, without blocking any thread. Whatever is unusual, and every
  * error in the statement or its rights, is left to {@link Coordinator}, which runs it by itself.
  */
 public final class ShortReadRouter implements ShortReads {
-    private static final CompletableFuture<Optional<QueryPage>> DECLINED = CompletableFuture.completedFuture(Optional.empty());
+    private static final CompletableFuture<Optional<QueryPage>> DECLINED =
+            CompletableFuture.completedFuture(Optional.empty());
 
     /** Each asks every leader. */
     private static final int MAX_TOKEN_CHECKS = 16;
@@ -76,8 +77,10 @@ public final class ShortReadRouter implements ShortReads {
                 return run(plan, written);
             }
             // Of the other kinds of statement, only this one comes often enough to be worth ruling out here.
-if (written.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) { return DECLINED; }
-Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
+            if (written.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) {
+                return DECLINED;
+            }
+            Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
             plan = plans.find(shape.sql());
             if (plan != null) {
                 return run(plan, shape);
@@ -89,7 +92,8 @@ Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), wri
             if (plan == null || !request.readsFreshly() || !access.allows(Access.Right.READ, plan.table)) {
                 return DECLINED;
             }
-            CompletableFuture<Optional<QueryPage>> answer = offer(plan, statement, routesOf(plan, statement.sql()).iterator());
+            CompletableFuture<Optional<QueryPage>> answer =
+                    offer(plan, statement, routesOf(plan, statement.sql()).iterator());
             if (answer == null && !statement.sql().equals(written.sql())) {
                 // A literal can suit a path where a parameter in its place does not.
                 var _ = plans.consider(written, false);
@@ -98,7 +102,8 @@ Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), wri
         }
 
         /** Null if none of the routes takes the statement. */
-        private @Nullable CompletableFuture<Optional<QueryPage>> offer(CachedPlan plan, Literals statement, Iterator<Route> routes) {
+        private @Nullable CompletableFuture<Optional<QueryPage>> offer(
+                CachedPlan plan, Literals statement, Iterator<Route> routes) {
             while (routes.hasNext()) {
                 Route route = routes.next();
                 CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
@@ -116,9 +121,11 @@ Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), wri
             return null;
         }
 
-        private @Nullable CompletableFuture<Optional<Answer>> begin(Route route, CachedPlan plan, List<@Nullable Object> params) {
+        private @Nullable CompletableFuture<Optional<Answer>> begin(
+                Route route, CachedPlan plan, List<@Nullable Object> params) {
             try {
-                return route.statement().run(params, new Arguments(params, plan.parameterCount, Instant.now()), leftMillis());
+                return route.statement()
+                        .run(params, new Arguments(params, plan.parameterCount, Instant.now()), leftMillis());
             } catch (TidewaterException _) {
                 return null;
             }
@@ -169,7 +176,8 @@ Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), wri
         List<Route> routes = plan.routes;
         if (routes == null) {
             // Every path gives rows as they were written, also those that have since been replaced or deleted.
-routes = paths.stream().filter(_ -> !DeadRows.mayBeIn(plan.table))
+            routes = paths.stream()
+                    .filter(_ -> !DeadRows.mayBeIn(plan.table))
                     .flatMap(path -> path.prepare(sql, plan).map(ready -> new Route(ready, path.counters())).stream())
                     .toList();
             plan.routes = routes;
@@ -193,6 +201,7 @@ routes = paths.stream().filter(_ -> !DeadRows.mayBeIn(plan.table))
                 || tokens.stream()
                         .flatMap(Token::allMarks)
                         .filter(mark -> mark.tableId() == cut.tableId())
-                        .allMatch(mark -> mark.partition() < cut.partitionCount() && mark.position() <= cut.position(mark.partition()));
+                        .allMatch(mark -> mark.partition() < cut.partitionCount()
+                                && mark.position() <= cut.position(mark.partition()));
     }
 }

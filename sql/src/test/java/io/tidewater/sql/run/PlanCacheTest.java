@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.schema.Column;
@@ -18,6 +17,7 @@ import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.tree.Expr;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +38,7 @@ class PlanCacheTest {
                 .toList();
         try (Threads threads = Threads.platform("planner", 1)) {
             CachedPlan plan = new CachedPlan(select.table(), Map.of(), 1, select, null);
-PlanCache cache = new PlanCache(cluster, (_, _) -> Optional.of(plan), threads);
+            PlanCache cache = new PlanCache(cluster, (_, _) -> Optional.of(plan), threads);
             for (Literals page : pages) {
                 // A statement is planned when it comes again.
                 cache.consider(page, false).join();

@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Each read that goes by a trip is compared with the general path's answer at the same cut, while rows keep coming. The
+ * Each read that runs in a batch is compared with the general path's answer at the same cut, while rows keep coming. The
  * statements stand in parentheses, which keeps mirrors from taking them.
  */
-class TripReadsTest {
+class BatchedReadsTest {
     private static final int KEYS = 12;
 
     private static LocalDateTime start;
@@ -78,7 +78,7 @@ class TripReadsTest {
     }
 
     @Test
-    void readsThatShareATripEachGetTheirOwnRows() {
+    void readsThatShareABatchEachGetTheirOwnRows() {
         create("crowd", "BIGINT", "i % 12");
         IntFunction<Query> read = n -> Query.of("(SELECT k, id FROM crowd WHERE k = $1)", n % KEYS);
         compareUntilCarried(read, () -> write("crowd", "i % 12"));
