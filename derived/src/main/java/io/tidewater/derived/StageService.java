@@ -16,6 +16,7 @@ import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.PieceServer;
 import io.tidewater.derived.store.Listing;
+import io.tidewater.derived.store.ManifestFiles;
 import io.tidewater.derived.store.Manifests;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
@@ -29,6 +30,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -40,12 +42,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Derivation} on this node for each view and index that the cluster defines. */
 public final class StageService implements DerivedStages, AutoCloseable {
     private static final long SWEEP_DELAY_MILLIS = 1_000;
     private static final long TRIM_MILLIS = 60_000;
+    private static final long COPY_MILLIS = 3_000;
 
     /** @param stages by the ID of their definition */
     private record Table(TablePlacement placement, Map<Long, Derivation> stages) {}
@@ -59,6 +63,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final Sweeper sweeper;
     private final Task sweeping;
     private final Task trimming;
+    private final Task copying;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
     private final Object keeping = new Object();
@@ -91,6 +96,14 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping =
                 background.task("Deleting dropped views and indexes", Background.NO_TABLE, workers.waiting, sweeper);
+        ManifestFiles files = new ManifestFiles(parts.node().directory(), parts.cluster());
+        this.copying = background
+                .task(
+                        "Copying the manifests of views and indexes to the disk",
+                        Background.NO_TABLE,
+                        workers.waiting,
+                        () -> copyManifests(files))
+                .atMostEvery(COPY_MILLIS);
     }
 
     /** Begins to serve and to follow the cluster. It does not wait. */
@@ -166,6 +179,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 table.stages.values().forEach(stage -> stage.follow(table.placement, state.incarnation()));
             }
         });
+        if (dropped || state.incarnation() != applied.incarnation()) {
+            copying.wake();
+        }
         applied = state;
         sweepIfDue(state, dropped);
     }
@@ -190,8 +206,10 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));
                 };
-                stage = new Derivation(
-                        table.id(), binding, reached, shared, workers, announce, () -> keepUnsavedRows(table.id()));
+                stage = new Derivation(table.id(), binding, reached, shared, workers, announce, () -> {
+                    keepUnsavedRows(table.id());
+                    copying.wake();
+                });
             }
             stages.put(binding.id(), stage);
         }
@@ -210,6 +228,25 @@ public final class StageService implements DerivedStages, AutoCloseable {
             }
             parts.hotTier().keepAfter(tableId, saved);
         }
+    }
+
+    private long copyManifests(ManifestFiles files) throws IOException {
+        List<Derivation> stages;
+        synchronized (this) {
+            if (closed) {
+                return Task.SLEEP;
+            }
+            stages = tables.values().stream()
+                    .flatMap(table -> table.stages.values().stream())
+                    .toList();
+        }
+        files.update(
+                stages.stream().map(Derivation::id).toList(),
+                stages.stream()
+                        .filter(stage -> stage.state().isLoaded())
+                        .collect(Collectors.toMap(
+                                Derivation::id, stage -> stage.state().manifest())));
+        return Task.SLEEP;
     }
 
     /** One node sweeps: after a drop, and when it takes the duty over, since its predecessor may not have finished. */
@@ -269,6 +306,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         }
         sweeping.close();
         trimming.close();
+        copying.close();
         workers.close();
         shared.saved().close();
         shared.slabs().close();

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ public final class Manifests implements AutoCloseable {
     private final Cluster cluster;
     private final Peers peers;
     private final String self;
+    private final ManifestFiles files;
     private final ManifestLog log = new ManifestLog();
     private final Consumer<Manifest> committed;
     private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING_EDITS);
@@ -85,6 +87,7 @@ public final class Manifests implements AutoCloseable {
         this.cluster = parts.cluster();
         this.peers = parts.node().peers();
         this.committed = committed;
+        this.files = new ManifestFiles(parts.node().directory(), cluster);
         this.self = parts.node().nodeId();
         this.committing = parts.node()
                 .background()
@@ -102,7 +105,7 @@ public final class Manifests implements AutoCloseable {
         }
         Deadline deadline = Deadline.afterMillis(readMillis);
         if (store.isKnownDown()) {
-            return knownBy(self, deadline);
+            return log.version() == ManifestLog.UNKNOWN ? loadWithoutStore(deadline) : knownBy(self, deadline);
         }
         try {
             return log.learn(ManifestLog.News.of(read(deadline).manifest));
@@ -111,6 +114,23 @@ public final class Manifests implements AutoCloseable {
                 readMillis = Math.min(2 * readMillis, MAX_READ_MILLIS);
             }
         }
+    }
+
+    /** The copy on this node's disk, if the table has its rows. Otherwise some node's, which is another at the next attempt. */
+    private Manifest loadWithoutStore(Deadline deadline) {
+        Optional<Manifest> own = files.read(id)
+                .filter(manifest ->
+                        manifest.version() == 0 || catalog.isDurable(id.tableId(), manifest.boundary(), deadline));
+        if (own.isPresent()) {
+            return log.learn(ManifestLog.News.of(own.get()));
+        }
+        List<String> running =
+                List.copyOf(Owners.of(cluster.state(), Set.of(), self).running());
+        return knownBy(
+                running.isEmpty()
+                        ? self
+                        : running.get(ThreadLocalRandom.current().nextInt(running.size())),
+                deadline);
     }
 
     /** It never waits for the store. */

@@ -1,0 +1,73 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.task.Trouble;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * This node's copies of the manifests, from which its stages start if it restarts while the store is down. A file's name has the
+ * history, since a restore may take rows away from under a manifest.
+ */
+public final class ManifestFiles {
+    private final Path folder;
+    private final Cluster cluster;
+    /** The version in each file that this run has written. */
+    private final Map<Path, Long> versions = new HashMap<>();
+
+    public ManifestFiles(Path nodeFolder, Cluster cluster) {
+        this.folder = nodeFolder.resolve("manifests");
+        this.cluster = cluster;
+    }
+
+    /** Empty if there is none, or it is damaged. Any thread may call. */
+    Optional<Manifest> read(StageId stage) {
+        try {
+            return Manifest.parse(Files.readAllBytes(pathOf(stage)));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            Trouble.report("Reading " + pathOf(stage), e);
+            return Optional.empty();
+        }
+    }
+
+    /** Writes the manifests that have changed, and deletes the files of other stages than those defined. One thread at a time calls. */
+    public void update(Collection<StageId> defined, Map<StageId, Manifest> known) throws IOException {
+        Set<Path> kept = defined.stream().map(this::pathOf).collect(Collectors.toSet());
+        versions.keySet().retainAll(kept);
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            for (Path file : files.filter(file -> !kept.contains(file)).toList()) {
+                Files.delete(file);
+            }
+        }
+        for (Map.Entry<StageId, Manifest> stage : known.entrySet()) {
+            Path file = pathOf(stage.getKey());
+            Manifest manifest = stage.getValue();
+            if (versions.getOrDefault(file, ManifestLog.UNKNOWN) != manifest.version()) {
+                Path next = Files.write(
+                        folder.resolve("next"),
+                        manifest.toBytes(),
+                        StandardOpenOption.CREATE_NEW,
+                        StandardOpenOption.DSYNC);
+                Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+                versions.put(file, manifest.version());
+            }
+        }
+    }
+
+    private Path pathOf(StageId stage) {
+        return folder.resolve("%x-%x-%x".formatted(cluster.state().history().id(), stage.tableId(), stage.storageId()));
+    }
+}
