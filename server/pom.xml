@@ -107,13 +107,11 @@
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-standin</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>

@@ -28,6 +28,8 @@ final class Check extends CheckCommand {
     protected Testbed testbed(Path directory, CheckOptions options, Function<String, List<String>> launcher) {
         new Settings(options.settings()).verify(Node.SETTINGS);
         Map<String, String> settings = new HashMap<>(options.settings());
+        // Its nodes restart too often to end a warm-up, and would never lead.
+        settings.putIfAbsent("node.warm_up", "never");
         if (!options.isOpen()) {
             settings.putIfAbsent("auth.admin_key", Secrets.random());
             settings.putIfAbsent("cluster.secret", Secrets.random());

@@ -55,6 +55,7 @@ public final class Tidewater {
             BackupCommand.class,
             BackupCommand.Restore.class,
             NodeCommand.class,
+            AotCacheCommand.class,
             StoreCommand.class,
             CommandLine.HelpCommand.class);
 

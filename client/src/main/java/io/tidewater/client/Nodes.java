@@ -45,7 +45,8 @@ final class Nodes {
 
     private static final int CALLS_BEFORE_MOVING_ON = 32;
 
-    private static final long RELEARN_NANOS = SECONDS.toNanos(10);
+    /** The cluster stops naming a node for reads while it is cold or slow. */
+    private static final long RELEARN_NANOS = SECONDS.toNanos(2);
 
     /** When a call may be made again. */
     enum Retry {

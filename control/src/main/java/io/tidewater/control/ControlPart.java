@@ -162,6 +162,7 @@ public final class ControlPart implements AutoCloseable {
         }
         link.awaitProof(joining::waitingFor);
         link.reportMemory(context.memoryBytes());
+        link.reportCold(self.cold());
         // The first listener, so the folder has its ID before any log takes a row.
         link.subscribe(state -> joining.joined(link.clusterId(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
@@ -228,6 +229,16 @@ public final class ControlPart implements AutoCloseable {
     /** Says how busy this node's machine is. Leaderships move toward those with CPU to spare. */
     public void reportCpu(int percent) {
         link.reportCpu(percent);
+    }
+
+    /** Says that this node, which registered as cold, has warmed up. Its duties then come by steps. */
+    public void reportWarm() {
+        link.reportCold(false);
+    }
+
+    /** Says how long some peers take to answer. One that is far slower than the rest loses its duties. */
+    public void reportAnswerTimes(Map<String, Integer> microsByPeer) {
+        link.reportAnswerTimes(microsByPeer);
     }
 
     public Description describe() {

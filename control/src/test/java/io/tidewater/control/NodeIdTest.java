@@ -205,7 +205,9 @@ class NodeIdTest extends ClusterFixture {
                 Member.State.UP,
                 false,
                 "second",
-                real.folderId());
+                real.folderId(),
+                false,
+                Member.Duty.ON);
 
         nodes.register("n4", copy);
 

@@ -1,13 +1,20 @@
 package io.tidewater.server;
 
+import io.tidewater.scan.engine.EnginePart;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
 
-/** Lets a test stand between a node's parts, to delay what they hear or to break it. */
+/** Lets a test stand between a node's parts, to delay what they hear or to break it. The warm-up lends its nodes an engine by it. */
 interface Interposer {
     Interposer NONE = new Interposer() {};
+
+    default EnginePart startEngine(NodeContext node, FileCache cache) {
+        return EnginePart.start(node, cache);
+    }
 
     default Catalog catalogForQueries(Catalog real) {
         return real;

@@ -30,6 +30,7 @@ import io.tidewater.server.console.ConsoleActivity;
 import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.observe.AnswerTimes;
 import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
@@ -154,7 +155,7 @@ public final class Node implements AutoCloseable {
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.fanout().publishTo(context.metrics()::gauge);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
-        EnginePart engine = own(EnginePart.start(context, objects.cache()));
+        EnginePart engine = own(interposer.startEngine(context, objects.cache()));
         LakePart lake = own(LakePart.start(
                 context, cluster, store, objects.cache(), log.sealSource(), log.hotTier(), engine.parquetFiles()));
         durableTables.complete(lake.durableTables());
@@ -207,6 +208,8 @@ public final class Node implements AutoCloseable {
                 timer,
                 MachineLoad.PERIOD_MILLIS,
                 new MachineLoad(Path.of("/proc/stat"), control::reportCpu));
+        AnswerTimes.start(context, cluster, timer, control::reportAnswerTimes);
+
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);
         Tables tables = new Tables(interposer.clusterForTables(cluster));
@@ -250,6 +253,9 @@ public final class Node implements AutoCloseable {
                 security.servingTls().isEmpty() ? "http" : "https",
                 self.httpAddress(),
                 self.nativeAddress());
+        if (self.cold()) {
+            own(WarmUp.start(context, cluster, reports, engine, control::reportWarm));
+        }
     }
 
     /** Starts a node without waiting for any other. An IllegalArgumentException names a bad setting. */

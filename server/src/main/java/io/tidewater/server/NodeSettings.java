@@ -46,8 +46,19 @@ final class NodeSettings {
             24,
             "In a cluster of up to this many nodes, a query asks each node itself. In a larger one it asks through relays");
 
-    static final List<Setting<?>> ALL =
-            List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY, REAL_TIME, DIRECT_NODES);
+    static final List<Setting<?>> ALL = List.of(
+            ID,
+            DIRECTORY,
+            HOST,
+            ADVERTISED_HOST,
+            PORT,
+            ROLES,
+            ZONE,
+            CORES,
+            MEMORY,
+            REAL_TIME,
+            WarmUp.WHEN,
+            DIRECT_NODES);
 
     private final Settings settings;
 
@@ -107,15 +118,17 @@ final class NodeSettings {
             throw new IllegalArgumentException(
                     "Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST));
         }
+        boolean cold = settings.get(WarmUp.WHEN) != WarmUp.When.NEVER;
         return new Member(
-                settings.get(ID),
-                runId,
-                advertised(1),
-                advertised(0),
-                settings.get(ZONE),
-                settings.get(ROLES),
-                Member.State.UP,
-                false);
+                        settings.get(ID),
+                        runId,
+                        advertised(1),
+                        advertised(0),
+                        settings.get(ZONE),
+                        settings.get(ROLES),
+                        Member.State.UP,
+                        false)
+                .with(cold, cold ? Member.Duty.STANDBY : Member.Duty.ON);
     }
 
     private InetSocketAddress listenAddress(int offset) {

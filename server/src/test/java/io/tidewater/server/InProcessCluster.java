@@ -127,6 +127,7 @@ final class InProcessCluster implements AutoCloseable {
         if (node >= NODES) {
             values.put("node.roles", "ingest,query");
         }
+        values.put("node.warm_up", "never");
         values.putAll(settings);
         values.putAll(ownSettings);
         nodes[node] = NodeRuns.start(values, interposer);

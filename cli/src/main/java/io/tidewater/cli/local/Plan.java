@@ -154,6 +154,8 @@ public record Plan(
                         .limit(voters)
                         .map(voter -> voter + "@" + HOST + ":" + firstPortOf(voter))
                         .collect(Collectors.joining(",")));
+        // These nodes share a machine, and a warm-up takes its cores for a minute.
+        all.put("node.warm_up", "if_busy");
         all.put("store.url", storeUrl());
         all.put("store.bucket", BUCKET);
         if (!settings.containsKey("store.credentials")) {

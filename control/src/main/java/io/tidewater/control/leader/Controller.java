@@ -388,6 +388,7 @@ public final class Controller {
         forgottenPlaces = Map.of();
         admissions.offerPlaces(draft);
         roster.updateMembers(draft);
+        planner.assignDuties();
         boolean awaited = requests.decide(draft, planner, nowMillis - startedAtMillis, effects.isStoreKnownDown());
         roster.forEachReport((nodeId, report) -> {
             forEachCurrent(draft, nodeId, report, report.started(), Draft.Table::activate);

@@ -19,6 +19,8 @@ final class Members {
                 state,
                 caughtUp,
                 member.place(),
-                member.folderId());
+                member.folderId(),
+                member.cold(),
+                member.duty());
     }
 }

@@ -8,6 +8,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Plays one failover on a follower and throws the result away. A voter's first act as leader is usually to replace the
@@ -43,7 +44,10 @@ public final class Rehearsal implements Controller.Effects {
                             false,
                             false,
                             false,
+                            false,
+                            false,
                             0,
+                            Map.of(),
                             List.of(),
                             List.of(),
                             List.of(),

@@ -10,6 +10,7 @@ import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Feed;
 import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ final class Roster implements Health {
     private final NavigableMap<String, Contact> contacts = new TreeMap<>();
     private final Suspicions suspicions = new Suspicions();
     private final Outcasts outcasts;
+    private final Outliers outliers = new Outliers();
 
     /** Runs that have just registered, and so are known to be alive before their first report. */
     private final Set<String> newcomers = new HashSet<>();
@@ -112,6 +114,7 @@ final class Roster implements Health {
     void admit(Member member) {
         contacts.put(member.id(), new Contact(member.runId(), false, contacts.get(member.id()), timing, nowMillis));
         forget(member.id());
+        outliers.admit(member.id(), false, nowMillis);
         newcomers.add(member.id());
         arrivedAtMillis = nowMillis;
     }
@@ -169,6 +172,8 @@ final class Roster implements Health {
                     || before.caughtUp() != report.caughtUp()
                     || before.leaving() != report.leaving()
                     || before.impaired() != report.impaired()
+                    || before.cold() != report.cold()
+                    || before.prepared() != report.prepared()
                     || !report.started().isEmpty()
                     || !report.exhausted().isEmpty();
             if (report.load() != null && report.version() == state.version()) {
@@ -218,6 +223,9 @@ final class Roster implements Health {
         boolean relievesImpaired = areFewImpaired(contacts.keySet()) && areFewImpaired(draft.ring());
         boolean publishes = nowMillis - caughtUpPublishedAtMillis >= Timing.publishCaughtUpMillis(contacts.size());
         caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
+        List<Map<String, Integer>> answerTimes = new ArrayList<>();
+        forEachReport((_, report) -> answerTimes.add(report.answerMicros()));
+        outliers.judge(answerTimes, nowMillis);
         draft.members().replaceAll((nodeId, member) -> {
             Contact contact = contacts.get(nodeId);
             if (contact == null || member.state() == Member.State.GONE) {
@@ -231,7 +239,7 @@ final class Roster implements Health {
                     || (report.impaired() && relievesImpaired)
                     || draft.ledger().draining().contains(nodeId);
             return Members.with(
-                    member,
+                    member.with(report.cold(), member.duty()),
                     leaving ? Member.State.LEAVING : Member.State.UP,
                     publishes ? report.caughtUp() : member.caughtUp());
         });
@@ -318,6 +326,17 @@ final class Roster implements Health {
     }
 
     @Override
+    public boolean isSlow(String nodeId) {
+        return outliers.isSlow(nodeId);
+    }
+
+    @Override
+    public boolean isPrepared(String nodeId) {
+        return matches(
+                nodeId, contact -> contact.report() != null && contact.report().prepared());
+    }
+
+    @Override
     public boolean isLost(String nodeId) {
         return matches(nodeId, contact -> contact.isDownFor(timing.replaceAfterMillis(), nowMillis))
                 || outcasts.isLost(nodeId, nowMillis);
@@ -381,14 +400,16 @@ final class Roster implements Health {
             Member member = state.members().get(nodeId);
             if (member == null || member.state() == Member.State.GONE) {
                 contacts.remove(nodeId);
+                outliers.forget(nodeId);
                 forget(nodeId);
             }
         }
         state.members().forEach((nodeId, member) -> {
-            if (member.state() != Member.State.GONE) {
-                contacts.computeIfAbsent(
+            if (member.state() != Member.State.GONE && !contacts.containsKey(nodeId)) {
+                contacts.put(
                         nodeId,
-                        _ -> new Contact(member.runId(), member.state() == Member.State.DOWN, null, timing, nowMillis));
+                        new Contact(member.runId(), member.state() == Member.State.DOWN, null, timing, nowMillis));
+                outliers.admit(nodeId, member.duty() == Member.Duty.SLOW, nowMillis);
             }
         });
     }

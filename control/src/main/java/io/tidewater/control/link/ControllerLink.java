@@ -81,6 +81,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Thread.ofPlatform().name("controller-link").daemon().factory());
     private final Announcer announcer = new Announcer(this::state);
     private final AtomicBoolean nudged = new AtomicBoolean();
+    private final AtomicBoolean preparing = new AtomicBoolean();
+    private volatile Supplier<CompletableFuture<Void>> preparation = () -> CompletableFuture.completedFuture(null);
     private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
     /** Guarded by itself. */
@@ -385,6 +387,23 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         tell(current -> current.setImpaired(impaired));
     }
 
+    public void reportCold(boolean cold) {
+        tell(current -> current.setCold(cold));
+    }
+
+    public void reportAnswerTimes(Map<String, Integer> microsByPeer) {
+        synchronized (link) {
+            link.setAnswerMicros(microsByPeer);
+        }
+    }
+
+    @Override
+    public void prepareForQueriesBy(Supplier<CompletableFuture<Void>> work) {
+        if (self.roles().contains(Member.Role.QUERY)) {
+            preparation = work;
+        }
+    }
+
     public void reportPressed(boolean pressed) {
         synchronized (link) {
             link.setPressed(pressed);
@@ -569,6 +588,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             }
         }
         announcer.stateChanged();
+        if (read(NodeView::mustPrepare) && !preparing.getAndSet(true)) {
+            preparation.get().whenComplete((_, _) -> {
+                preparing.set(false);
+                tell(NodeView::notePrepared);
+            });
+        }
     }
 
     private boolean await(BooleanSupplier condition, Deadline deadline) {

@@ -38,7 +38,10 @@ public final class NodeView {
     private boolean leaving;
     private boolean impaired;
     private boolean pressed;
+    private boolean cold;
+    private boolean prepared;
     private int cpuPercent;
+    private Map<String, Integer> answerMicros = Map.of();
     private @Nullable Load unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
@@ -68,6 +71,7 @@ public final class NodeView {
     /** If it shows this run, clients must be served from the new state already. */
     public void setState(ControlState value) {
         state = value;
+        prepared &= isPreparing();
         dropSettled();
         lease.follow(served());
     }
@@ -131,6 +135,28 @@ public final class NodeView {
         return changed;
     }
 
+    /** Returns whether that is news. */
+    public boolean setCold(boolean value) {
+        boolean changed = cold != value;
+        cold = value;
+        return changed;
+    }
+
+    /** Whether the controller waits for {@link #notePrepared}. */
+    public boolean mustPrepare() {
+        return isPreparing() && !prepared;
+    }
+
+    /** Returns whether the controller waits for that. */
+    public boolean notePrepared() {
+        prepared = isPreparing();
+        return prepared;
+    }
+
+    public void setAnswerMicros(Map<String, Integer> byPeer) {
+        answerMicros = byPeer;
+    }
+
     public void setPressed(boolean value) {
         pressed = value;
     }
@@ -174,12 +200,20 @@ public final class NodeView {
                 leaving,
                 impaired,
                 pressed,
+                cold,
+                prepared,
                 cpuPercent,
+                answerMicros,
                 List.copyOf(suspectedAtMillis.keySet()),
                 awaited,
                 group(started),
                 group(exhausted),
                 load);
+    }
+
+    private boolean isPreparing() {
+        Member self = served().members().get(nodeId);
+        return self != null && self.duty() == Member.Duty.PREPARING;
     }
 
     private ControlState served() {

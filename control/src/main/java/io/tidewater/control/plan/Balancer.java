@@ -190,7 +190,7 @@ final class Balancer {
         }
         return !ring.contains(swap.outgoing())
                 || (assignment.isActive()
-                        && isFitToLead(swap.incoming())
+                        && isFitToFollow(swap.incoming())
                         && replicas.allows(swap.incoming())
                         && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
     }
@@ -226,7 +226,12 @@ final class Balancer {
     }
 
     private boolean isFitToLead(String nodeId) {
+        return isFitToFollow(nodeId) && nodes.isOnDuty(nodeId);
+    }
+
+    private boolean isFitToFollow(String nodeId) {
         return nodes.isStaying(nodeId)
+                && !nodes.health().isSlow(nodeId)
                 && nodes.isCaughtUp(nodeId)
                 && nodes.health().isSteady(nodeId)
                 && !nodes.health().isStrained(nodeId);

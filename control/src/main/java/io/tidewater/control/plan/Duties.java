@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * Which of its roles a member is used in. A large cluster leaves its voters to the controller, so that no overload
  * delays an election, and the loss of the controller's leader moves no partition and no mirror. Where most nodes are
- * outside the ring, those inside are left to their logs.
+ * outside the ring, those inside are left to their logs. A member that is not on duty gets no queries.
  */
 public final class Duties {
     /** With this many others in a role, three voters add little to it. */
@@ -23,7 +23,7 @@ public final class Duties {
     /** So far below that, that a failure seldom changes who is used. */
     private static final int MIN_RUNNING_OTHERS = 16;
 
-    private static final Set<Member.Role> WORK = Set.of(Member.Role.INGEST, Member.Role.QUERY);
+    static final Set<Member.Role> WORK = Set.of(Member.Role.INGEST, Member.Role.QUERY);
 
     private Duties() {}
 
@@ -51,7 +51,9 @@ public final class Duties {
                 member.state(),
                 member.caughtUp(),
                 member.place(),
-                member.folderId());
+                member.folderId(),
+                member.cold(),
+                member.duty());
     }
 
     static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {
@@ -84,6 +86,11 @@ public final class Duties {
             used.replaceAll((nodeId, member) -> member.roles().containsAll(WORK)
                     ? without(member, ring.contains(nodeId) ? Member.Role.QUERY : Member.Role.INGEST)
                     : member);
+        }
+        if (used.values().stream()
+                .anyMatch(member -> member.isOnDuty() && member.roles().contains(Member.Role.QUERY))) {
+            used.replaceAll(
+                    (_, member) -> member.duty() == Member.Duty.ON ? member : without(member, Member.Role.QUERY));
         }
         return Collections.unmodifiableMap(used);
     }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Gives a new epoch, on the same replicas, to each partition whose leader is down, restarted, leaving or cut off. */
+/** Gives a new epoch, on the same replicas, to each partition whose leader is down, restarted, leaving, slow or cut off. */
 final class Failover {
     private static final int QUORUM = Ring.REPLICAS / 2 + 1;
 
@@ -63,7 +63,9 @@ final class Failover {
         String leader = assignment.leader();
         boolean working =
                 nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment) && !isOutdone(leader, assignment);
-        if (working && draft.member(leader).state() == Member.State.UP) {
+        if (working
+                && draft.member(leader).state() == Member.State.UP
+                && !nodes.health().isSlow(leader)) {
             return Optional.empty();
         }
         List<String> able = assignment.replicas().stream()
@@ -75,6 +77,7 @@ final class Failover {
                     || assignment.replicas().stream().filter(nodes::isCaughtUp).count() >= QUORUM;
             able = able.stream()
                     .filter(id -> recoverable && nodes.isStaying(id))
+                    .filter(id -> draft.member(leader).state() != Member.State.UP || isQuicker(id))
                     .toList();
         } else if (nodes.health().areNodesArriving()
                 && assignment.replicas().stream().noneMatch(nodes::isCaughtUp)
@@ -87,11 +90,18 @@ final class Failover {
                 able.stream().filter(id -> fitness(id, assignment) == best).toList());
     }
 
+    /** Whether it would serve sooner than a slow leader does. */
+    private boolean isQuicker(String nodeId) {
+        return nodes.isCaughtUp(nodeId) && !nodes.health().isSlow(nodeId);
+    }
+
     private int fitness(String nodeId, Assignment assignment) {
-        return (isBlocked(nodeId, assignment) ? 0 : 16)
-                + (nodes.isStaying(nodeId) ? 8 : 0)
-                + (nodes.isCaughtUp(nodeId) ? 4 : 0)
-                + (assignment.activeReplicas().contains(nodeId) ? 2 : 0)
+        return (isBlocked(nodeId, assignment) ? 0 : 64)
+                + (nodes.isStaying(nodeId) ? 32 : 0)
+                + (nodes.isCaughtUp(nodeId) ? 16 : 0)
+                + (assignment.activeReplicas().contains(nodeId) ? 8 : 0)
+                + (nodes.health().isSlow(nodeId) ? 0 : 4)
+                + (nodes.isOnDuty(nodeId) ? 2 : 0)
                 + (nodes.health().cpu(nodeId).saturated() ? 0 : 1);
     }
 

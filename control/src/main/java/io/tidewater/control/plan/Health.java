@@ -16,6 +16,12 @@ public interface Health {
 
     Cpu cpu(String nodeId);
 
+    /** Whether its peers have found it far slower than the others, and it has not been prompt for long enough since. */
+    boolean isSlow(String nodeId);
+
+    /** Whether, by its last report, it has the mirrors that it is about to own. */
+    boolean isPrepared(String nodeId);
+
     /** Whether it has been down, or cut off from its peers, for so long that its replicas should go elsewhere. */
     boolean isLost(String nodeId);
 

@@ -26,6 +26,10 @@ record Nodes(Draft draft, Health health) {
                                 && member.roles().contains(Member.Role.INGEST));
     }
 
+    boolean isOnDuty(String nodeId) {
+        return matches(nodeId, Member::isOnDuty);
+    }
+
     boolean isCaughtUp(String nodeId) {
         return isLive(nodeId) && health.isCaughtUp(nodeId);
     }

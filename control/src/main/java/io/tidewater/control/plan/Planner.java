@@ -64,6 +64,11 @@ public final class Planner {
                 chooseCommitter().orElse(draft.ring().getFirst()));
     }
 
+    /** Relieves the members that are cold or slow, and brings back by steps those that are neither. */
+    public void assignDuties() {
+        new Rota(draft.members(), nodes.health()).run();
+    }
+
     /** Replaces the leaders and committers that cannot go on. It returns whether some are left to try again. */
     public boolean failOver() {
         boolean unresolved = new Failover(draft, nodes).run();
@@ -77,8 +82,8 @@ public final class Planner {
                 if (next.isPresent() || restarted) {
                     table.appointCommitter(next.orElse(table.committer()));
                 }
-            } else if (nodes.health().isLost(committer.id())) {
-                chooseCommitter().filter(next -> !nodes.health().isLost(next)).ifPresent(table::appointCommitter);
+            } else if (isUnfitToCommit(committer.id())) {
+                chooseCommitter().filter(next -> !isUnfitToCommit(next)).ifPresent(table::appointCommitter);
             }
         }
         return unresolved;
@@ -146,6 +151,10 @@ public final class Planner {
                 .toList();
     }
 
+    private boolean isUnfitToCommit(String nodeId) {
+        return nodes.health().isLost(nodeId) || nodes.health().isSlow(nodeId);
+    }
+
     private Optional<String> chooseCommitter() {
         Set<String> ring = Set.copyOf(draft.ring());
         Map<String, Integer> duties = new HashMap<>();
@@ -154,8 +163,8 @@ public final class Planner {
                 .filter(member -> member.state() == Member.State.UP && nodes.isRunning(member))
                 .filter(member -> member.roles().contains(Member.Role.INGEST)
                         || member.roles().contains(Member.Role.QUERY))
-                .min(Comparator.<Member, Boolean>comparing(
-                                member -> nodes.health().isLost(member.id()))
+                .min(Comparator.<Member, Boolean>comparing(member -> isUnfitToCommit(member.id()))
+                        .thenComparing(member -> !member.isOnDuty())
                         .thenComparing(member -> duties.getOrDefault(member.id(), 0))
                         .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
                         .thenComparing(member -> ring.contains(member.id())))

@@ -2,6 +2,7 @@ package io.tidewater.control.protocol;
 
 import io.tidewater.control.plan.Load;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
  * @param pressed whether it has long been short of CPU, or of room in its log
+ * @param cold whether it is still warming up
+ * @param prepared whether it has heard that it is to prepare for duty, and has done so
  * @param cpuPercent how busy its machine is
+ * @param answerMicros how long a few of its peers have lately taken to answer it
  * @param suspects its replica peers that are silent
  * @param awaited the nodes that are down, and without which its recoveries cannot go on
  * @param started epochs whose start records are on a quorum of their new replica sets
@@ -31,7 +35,10 @@ public record Report(
         boolean leaving,
         boolean impaired,
         boolean pressed,
+        boolean cold,
+        boolean prepared,
         int cpuPercent,
+        Map<String, Integer> answerMicros,
         List<String> suspects,
         List<String> awaited,
         List<Epochs> started,

@@ -51,6 +51,7 @@ final class Simulation {
         final Set<String> cutFrom = new HashSet<>();
         Condition condition = Condition.RUNNING;
         boolean caughtUp = true;
+        boolean hasMirrors = true;
 
         /** Its answers take up to this much longer, as on a machine that is short of CPU. */
         long maxDelayMillis;
@@ -61,10 +62,12 @@ final class Simulation {
         /** Of news, to other nodes. */
         long servedBytes;
 
-        Node(String id, String zone) {
+        Node(String id, String zone, boolean cold) {
             long runId = random.nextLong();
-            member = new Member(id, runId, id + ":7402", id + ":7401", zone, roles.apply(id), Member.State.UP, false);
+            member = new Member(id, runId, id + ":7402", id + ":7401", zone, roles.apply(id), Member.State.UP, false)
+                    .with(cold, cold ? Member.Duty.STANDBY : Member.Duty.ON);
             link = new NodeView(id, runId);
+            link.setCold(cold);
         }
 
         boolean reaches(String otherId) {
@@ -85,7 +88,8 @@ final class Simulation {
                                     .count()
                             < 2);
             link.activate(epochs);
-            if (link.setCaughtUp(caughtUp) || !epochs.isEmpty()) {
+            boolean prepared = hasMirrors && link.mustPrepare() && link.notePrepared();
+            if (link.setCaughtUp(caughtUp) || prepared || !epochs.isEmpty()) {
                 nudge();
             }
         }
@@ -126,7 +130,11 @@ final class Simulation {
     }
 
     void start(String id, String zone) {
-        Node node = new Node(id, zone);
+        start(id, zone, false);
+    }
+
+    void start(String id, String zone, boolean cold) {
+        Node node = new Node(id, zone, cold);
         nodes.put(id, node);
         events.every(random.nextLong(200, 600), () -> {
             if (node.condition == Condition.RUNNING) {

@@ -223,7 +223,19 @@ class SuccessionTest {
     }
 
     private Member run(String address, long folderId) {
-        return new Member("n3", ++lastRunId, address, "", "", first.roles(), Member.State.UP, false, address, folderId);
+        return new Member(
+                "n3",
+                ++lastRunId,
+                address,
+                "",
+                "",
+                first.roles(),
+                Member.State.UP,
+                false,
+                address,
+                folderId,
+                false,
+                Member.Duty.ON);
     }
 
     private boolean getsId(Member run, Folder folder) {

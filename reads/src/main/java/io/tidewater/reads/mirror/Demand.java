@@ -113,12 +113,13 @@ final class Demand {
         now.misses = 0;
         before.misses = 0;
         restUntilMillis = nowMillis
-                + Math.min(MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.min(attempts + (wasTooLarge ? 2 : -1), 16));
+                + Math.min(
+                        MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.clamp(attempts + (wasTooLarge ? 2L : -1L), 0, 16));
     }
 
     /** The attempt cost nothing, and is soon made again. */
     void cancelAttempt(long nowMillis) {
-        attempts--;
+        attempts = Math.max(0, attempts - 1);
         restUntilMillis = nowMillis + CANCELLED_REST_MILLIS;
     }
 

@@ -39,14 +39,14 @@ final class Grid {
         return seatOf.getOrDefault(node, 0) / width;
     }
 
-    /** The first in the target's column, from this row on, that is up and not avoided. Failing that, the target itself. */
+    /** The first in the target's column, from this row on, that is on duty and not avoided. Failing that, the target itself. */
     String hubFor(String target, int row, Predicate<String> isAvoided) {
         Integer seat = seatOf.get(target);
         int column = seat == null ? 0 : seat % width;
         int height = seat == null ? 0 : Math.ceilDiv(seats.size() - column, width);
         for (int step = 0; step < height; step++) {
             Member hub = seats.get((row + step) % height * width + column);
-            if (hub.state() == Member.State.UP && !isAvoided.test(hub.id())) {
+            if (hub.isOnDuty() && !isAvoided.test(hub.id())) {
                 return hub.id();
             }
         }

@@ -3,6 +3,7 @@ package io.tidewater.reads.mirror;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.spi.node.Codecs;
@@ -170,6 +171,10 @@ final class MirrorProtocol {
                     },
                     in -> new Copying(PULL_COMMON.decode(in), PLACE.decode(in), in.readBoolean())),
             Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
+
+    /** The mirrors that a node owns and serves from. */
+    static final Method<Empty, List<Topic>> OWNED =
+            new Method<>(810, "owned mirrors", Method.Lane.READS, Codecs.NOTHING, Codecs.listOf(TOPIC));
 
     private MirrorProtocol() {}
 

@@ -43,6 +43,7 @@ public final class MirrorService implements AutoCloseable {
 
         this.mirrors = new Mirrors(sources, new Puller(sources, loop, routes), loaders);
         this.errands = new Errands(sources, loop, routes);
+        sources.cluster().prepareForQueriesBy(new Handover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()
                 .peers()

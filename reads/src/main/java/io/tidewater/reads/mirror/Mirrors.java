@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -99,6 +100,20 @@ final class Mirrors {
         return mirror != null && mirror.failure() == null ? mirror : null;
     }
 
+    Stream<Topic> servedTopics() {
+        return slots.keySet().stream().filter(topic -> serving(topic) != null);
+    }
+
+    /** Copies an owner's mirror before any read asks for it. It completes once that serves, or has failed. */
+    CompletableFuture<?> copyAhead(Topic topic) {
+        Slot slot = slots.computeIfAbsent(topic, _ -> new Slot());
+        keepTicking();
+        // A copy goes back as far as its donor does, whatever time is asked for.
+        return slot.holdings().findAny().isEmpty() && hasPlaceFor(slot)
+                ? build(topic, slot, Long.MAX_VALUE)
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** What a mirror gave was not enough for a read, which needs the rows from this time on. */
     void missed(Topic topic, long since) {
         Slot slot = slots.get(topic);
@@ -184,10 +199,10 @@ final class Mirrors {
                 && slots.values().stream().filter(slot -> slot.building != null).count() < MAX_BUILDS;
     }
 
-    private void build(Topic topic, Slot slot, long since) {
+    private CompletableFuture<?> build(Topic topic, Slot slot, long since) {
         Builder builder = new Builder(tools, topic, since, maxBytes - usedBytes);
         slot.building = builder;
-        builder.start()
+        return builder.start()
                 .whenCompleteAsync(
                         (mirror, problem) -> {
                             slot.building = null;

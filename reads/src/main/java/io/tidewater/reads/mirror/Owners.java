@@ -32,15 +32,26 @@ final class Owners {
      * a zone goes or comes, one of the two stays an owner, so the new one can copy it.
      */
     static List<String> of(ClusterState state, Subject subject) {
+        return among(able(state).toList(), state, subject);
+    }
+
+    /** Whether a member that is not on duty will be an owner once it is. */
+    static boolean willOwn(Member newcomer, ClusterState state, Subject subject) {
+        return subject.shardCount() == shardCount(state, subject)
+                && among(Stream.concat(able(state), Stream.of(newcomer)).toList(), state, subject)
+                        .contains(newcomer.id());
+    }
+
+    private static List<String> among(List<Member> able, ClusterState state, Subject subject) {
         String key = subject.tableId() + "/" + subject.viewId() + "/" + subject.shard();
         Comparator<Member> order = Comparator.comparing((Member member) ->
                         Math.floorMod(member.id().hashCode(), subject.shardCount()) != subject.shard())
                 .thenComparing(Member::id, Rendezvous.orderFor(key));
-        Member first = able(state).min(order).orElse(null);
+        Member first = able.stream().min(order).orElse(null);
         if (first == null) {
             return List.of();
         }
-        Optional<Member> twin = able(state)
+        Optional<Member> twin = able.stream()
                 .filter(member -> !member.equals(first) && state.members().size() >= TWIN_NODES)
                 .min(Comparator.comparing((Member member) -> member.zone().equals(first.zone()))
                         .thenComparing(order));
@@ -63,7 +74,7 @@ final class Owners {
                 .toList();
     }
 
-    private static Stream<Member> able(ClusterState state) {
+    static Stream<Member> able(ClusterState state) {
         return state.members().values().stream()
                 .filter(member ->
                         member.state() == Member.State.UP && member.roles().contains(Member.Role.QUERY));

@@ -12,16 +12,24 @@ public final class EnginePart implements AutoCloseable {
     public static final List<Setting<?>> SETTINGS = DuckEngine.SETTINGS;
 
     private final DuckEngine engine;
+    private final boolean ownsEngine;
     private final ParquetFiles parquetFiles;
 
-    private EnginePart(NodeContext node, FileCache cache) {
-        engine = new DuckEngine(node);
-        engine.warmUp();
+    private EnginePart(NodeContext node, FileCache cache, DuckEngine engine, boolean ownsEngine) {
+        this.engine = engine;
+        this.ownsEngine = ownsEngine;
         parquetFiles = new TableFiles(cache::scratchFile, node.memory());
     }
 
     public static EnginePart start(NodeContext node, FileCache cache) {
-        return new EnginePart(node, cache);
+        DuckEngine engine = new DuckEngine(node);
+        engine.warmUp();
+        return new EnginePart(node, cache, engine, true);
+    }
+
+    /** A part for another node in this process, which runs its SQL in this one's engine. */
+    public EnginePart lendTo(NodeContext node, FileCache cache) {
+        return new EnginePart(node, cache, engine, false);
     }
 
     public Engine engine() {
@@ -34,6 +42,8 @@ public final class EnginePart implements AutoCloseable {
 
     @Override
     public void close() {
-        engine.close();
+        if (ownsEngine) {
+            engine.close();
+        }
     }
 }

@@ -15,6 +15,7 @@ import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.sql.Access;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,7 @@ public final class OperatorEndpoints {
                         new Action(
                                 ControlPart.DISCARD_LOGS_RISK, true, (_, deadline) -> control.discardLogs(deadline))));
         routes.addOpen("/health", (exchange, _) -> health(exchange));
+        routes.addOpen("/ready", (exchange, _) -> ready(exchange));
         routes.addForOperators(
                 "GET",
                 "/metrics",
@@ -96,6 +98,25 @@ public final class OperatorEndpoints {
                 .put("waiting_for", waitingFor)
                 .put("voting_waits_for", description.votingTrouble());
         Json.send(exchange, serving ? 200 : 503, body);
+    }
+
+    /** What a rolling restart waits for. A node that is ready can take its share of the next one's work. */
+    private void ready(Exchange exchange) {
+        ControlPart.Description description = control.describe();
+        Member member = control.cluster().state().members().getOrDefault(self.id(), self);
+        boolean serving = description.leaseTrouble() == null && !description.cutOff();
+        boolean caughtUp = member.caughtUp() && description.votingTrouble() == null;
+        boolean returning = member.state() == Member.State.UP
+                && (member.duty() == Member.Duty.STANDBY || member.duty() == Member.Duty.PREPARING);
+        boolean ready = serving && caughtUp && !member.cold() && !returning;
+        ObjectNode body = Json.object()
+                .put("ready", ready)
+                .put("node", self.id())
+                .put("serving", serving)
+                .put("caught_up", caughtUp)
+                .put("warm", !member.cold())
+                .put("duty", member.duty().name().toLowerCase(Locale.ROOT));
+        Json.send(exchange, ready ? 200 : 503, body);
     }
 
     private void act(Exchange exchange, List<String> names) throws IOException {

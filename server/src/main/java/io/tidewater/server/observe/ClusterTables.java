@@ -70,7 +70,9 @@ public final class ClusterTables {
                                 "drain_bytes_per_second BIGINT",
                                 "headroom_seconds DOUBLE",
                                 "cpu_seconds DOUBLE",
-                                "resident_bytes BIGINT"),
+                                "resident_bytes BIGINT",
+                                "warm BOOLEAN",
+                                "duty TEXT"),
                         (_, deadline) -> nodes(deadline)),
                 new Table(
                         "partitions",
@@ -131,7 +133,9 @@ public final class ClusterTables {
                             whole(values.get("log_drain_bytes_per_second")),
                             values.get("log_headroom_seconds"),
                             values.get(NodeReports.CPU_SECONDS),
-                            whole(values.get(NodeReports.RESIDENT_BYTES)));
+                            whole(values.get(NodeReports.RESIDENT_BYTES)),
+                            member.state().isRunning() && !member.cold(),
+                            lowerCase(member.duty()));
                 });
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's link to the controller. Any thread may call, and nothing here blocks. */
 public interface Cluster {
@@ -120,4 +121,7 @@ public interface Cluster {
 
     /** Reports the nodes that are down, and without which this node's recoveries cannot go on. */
     default void reportAwaited(List<String> nodeIds) {}
+
+    /** Names what this node does each time before it gets queries again. That must not block, and must end, since others wait for their turn. */
+    default void prepareForQueriesBy(Supplier<CompletableFuture<Void>> work) {}
 }

@@ -12,6 +12,7 @@ import java.util.Set;
  *     and no partition waits for a replica in its zone
  * @param place where it runs: no two running processes have the same. It is empty if the system or the release does not say
  * @param folderId the same for all runs from one folder, or from copies of it. It is 0 for a folder that joined before release 0.4.0
+ * @param cold whether it is still warming up: its code is not compiled yet
  */
 public record Member(
         String id,
@@ -23,7 +24,9 @@ public record Member(
         State state,
         boolean caughtUp,
         String place,
-        long folderId) {
+        long folderId,
+        boolean cold,
+        Duty duty) {
     public enum Role {
         CONTROLLER,
         INGEST,
@@ -44,8 +47,21 @@ public record Member(
         }
     }
 
+    /** Whether it gets the work that reads and writes wait for: leaderships, queries, mirrors and hubs. It follows in any case. */
+    public enum Duty {
+        ON,
+        /** It is cold or down, or waits for its turn to come back. */
+        STANDBY,
+        /** It answers its peers far later than the others do. */
+        SLOW,
+        /** It is copying the mirrors that it is about to own. */
+        PREPARING
+    }
+
     public Member {
         place = Objects.requireNonNullElse(place, "");
+        // The states of releases before 0.5.0 name none.
+        duty = Objects.requireNonNullElse(duty, Duty.ON);
     }
 
     public Member(
@@ -57,14 +73,38 @@ public record Member(
             Set<Role> roles,
             State state,
             boolean caughtUp) {
-        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0);
+        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0, false, Duty.ON);
     }
 
     public Member at(String newPlace) {
-        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace, folderId);
+        return new Member(
+                id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace, folderId, cold, duty);
     }
 
     public Member from(long newFolderId) {
-        return new Member(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, place, newFolderId);
+        return new Member(
+                id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, place, newFolderId, cold, duty);
+    }
+
+    public Member with(boolean isCold, Duty newDuty) {
+        return cold == isCold && duty == newDuty
+                ? this
+                : new Member(
+                        id,
+                        runId,
+                        nativeAddress,
+                        httpAddress,
+                        zone,
+                        roles,
+                        state,
+                        caughtUp,
+                        place,
+                        folderId,
+                        isCold,
+                        newDuty);
+    }
+
+    public boolean isOnDuty() {
+        return state == State.UP && duty == Duty.ON;
     }
 }

@@ -1,0 +1,65 @@
+package io.tidewater.reads.mirror;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Peers;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Gives a node the mirrors that it is about to own, while their owners still answer the reads. The mirrors' thread owns it. */
+final class Handover {
+    private static final long ASK_MILLIS = 2_000;
+    /** Other nodes wait for their turn. A mirror that is not copied by then is made when its reads come. */
+    private static final long LIMIT_MILLIS = 30_000;
+
+    private final Sources sources;
+    private final Peers peers;
+    private final EventExecutor loop;
+    private final Mirrors mirrors;
+    private final String self;
+
+    Handover(Sources sources, EventExecutor loop, Mirrors mirrors) {
+        this.sources = sources;
+        this.peers = sources.node().peers();
+        this.loop = loop;
+        this.mirrors = mirrors;
+        this.self = sources.node().nodeId();
+        peers.serve(MirrorProtocol.OWNED, (_, _) -> CompletableFuture.completedFuture(owned()));
+    }
+
+    /** Any thread may call. */
+    CompletableFuture<Void> copyAll() {
+        ClusterState state = sources.cluster().state();
+        Member member = Objects.requireNonNull(state.members().get(self));
+        CompletableFuture<Void> copied = CompletableFuture.completedFuture(null);
+        for (Member owner :
+                Owners.able(state).filter(other -> !other.id().equals(self)).toList()) {
+            CompletableFuture<List<Topic>> owned = peers.call(owner.id(), MirrorProtocol.OWNED, Empty.VALUE, ASK_MILLIS)
+                    .exceptionally(_ -> List.of());
+            copied = copied.thenCompose(_ -> owned)
+                    .thenCompose(topics -> copyInTurn(topics.stream()
+                            .filter(topic -> Owners.willOwn(member, state, topic.subject))
+                            .toList()));
+        }
+        return copied.completeOnTimeout(null, LIMIT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Void> copyInTurn(List<Topic> topics) {
+        CompletableFuture<Void> copied = CompletableFuture.completedFuture(null);
+        for (Topic topic : topics) {
+            copied = copied.thenComposeAsync(_ -> mirrors.copyAhead(topic).handle((_, _) -> null), loop);
+        }
+        return copied;
+    }
+
+    private List<Topic> owned() {
+        ClusterState state = sources.cluster().state();
+        return mirrors.servedTopics()
+                .filter(topic -> Owners.of(state, topic.subject).contains(self))
+                .toList();
+    }
+}

@@ -1,0 +1,165 @@
+package io.tidewater.server;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.EnginePart;
+import io.tidewater.server.auth.Secrets;
+import io.tidewater.server.warmup.PracticeLoad;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.standin.StoreServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three small nodes and a stand-in store inside this process, on loopback and behind keys that never leave it. They share only
+ * compiled code and the SQL engine with the process's real node.
+ */
+public final class PracticeCluster implements AutoCloseable {
+    private static final int NODES = 3;
+    private static final int PORTS_PER_NODE = 3;
+    private static final int PORT_ATTEMPTS = 100;
+    private static final long FIRST_PART_MILLIS = 3_000;
+
+    private final String secret = Secrets.randomHex(20);
+    private final Path folder;
+    private final Interposer interposer;
+    private final List<Integer> ports = new ArrayList<>();
+    private final StoreServer store;
+    private final List<Node> nodes = new ArrayList<>();
+
+    private PracticeCluster(Path folder, Interposer interposer) throws IOException {
+        this.folder = folder;
+        this.interposer = interposer;
+        store = StoreServer.start(StoreServer.Options.onLoopback(folder.resolve("store"), 0, "warm_up", secret));
+    }
+
+    /** For a process without a node, whose classes and profiles are being recorded. */
+    public static void practise(Path folder, Duration time) throws IOException {
+        // The time counts from the first request.
+        AtomicReference<@Nullable Deadline> end = new AtomicReference<>();
+        practise(
+                folder,
+                Interposer.NONE,
+                () -> Objects.requireNonNull(end.updateAndGet(
+                                known -> known == null ? Deadline.afterMillis(time.toMillis()) : known))
+                        .hasPassed());
+    }
+
+    static void practise(Path folder, EnginePart engine, BooleanSupplier isOver) throws IOException {
+        Interposer lending = new Interposer() {
+            @Override
+            public EnginePart startEngine(NodeContext node, FileCache cache) {
+                return engine.lendTo(node, cache);
+            }
+        };
+        practise(folder, lending, isOver);
+    }
+
+    private static void practise(Path folder, Interposer interposer, BooleanSupplier isOver) throws IOException {
+        try (PracticeCluster cluster = new PracticeCluster(folder, interposer)) {
+            cluster.run(isOver);
+        } finally {
+            erase(folder);
+        }
+    }
+
+    static void erase(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            PathUtils.deleteDirectory(folder);
+        }
+    }
+
+    @Override
+    public void close() {
+        // Together, so that none takes the others' end for a failure.
+        Threads.inParallel(nodes, node -> {
+            node.abandon();
+            return node;
+        });
+        store.close();
+    }
+
+    private void run(BooleanSupplier isOver) throws IOException {
+        int firstPort = freePorts(NODES * PORTS_PER_NODE);
+        IntStream.range(0, NODES).forEach(node -> ports.add(firstPort + node * PORTS_PER_NODE));
+        IntStream.range(0, NODES).forEach(this::start);
+        try (PracticeLoad load = new PracticeLoad(ports, secret)) {
+            load.createTables();
+            Deadline restart = Deadline.afterMillis(FIRST_PART_MILLIS);
+            load.runUntil(() -> restart.hasPassed() || isOver.getAsBoolean());
+            if (!isOver.getAsBoolean()) {
+                // Code that is compiled before it has seen a connection close or a leader move is thrown away at the
+                // first.
+                nodes.removeLast().close();
+                start(NODES - 1);
+                load.runUntil(isOver);
+            }
+        }
+    }
+
+    private void start(int node) {
+        nodes.add(Node.start(
+                Map.ofEntries(
+                        Map.entry("node.id", idOf(node)),
+                        Map.entry("node.dir", folder.resolve(idOf(node)).toString()),
+                        Map.entry("node.port", ports.get(node).toString()),
+                        Map.entry("node.cores", "2"),
+                        Map.entry("node.memory", "512MiB"),
+                        Map.entry("node.warm_up", "never"),
+                        Map.entry(
+                                "cluster.voters",
+                                IntStream.range(0, NODES)
+                                        .mapToObj(voter -> idOf(voter) + "@127.0.0.1:" + ports.get(voter))
+                                        .collect(Collectors.joining(","))),
+                        Map.entry("cluster.secret", secret),
+                        Map.entry("cluster.failure_timeout", "10s"),
+                        Map.entry("cluster.steady_after", "500ms"),
+                        Map.entry("auth.admin_key", secret),
+                        Map.entry("store.url", store.url()),
+                        Map.entry("store.access_key", "warm_up"),
+                        Map.entry("store.secret_key", secret),
+                        Map.entry("hot.max_bytes", "64MiB"),
+                        Map.entry("hot.window_bytes", "4MiB"),
+                        Map.entry("cache.max_bytes", "64MiB"),
+                        Map.entry("seal.interval", "2s"),
+                        Map.entry("view.save_interval", "2s"),
+                        Map.entry("compaction.fan_in", "4"),
+                        Map.entry("gc.grace", "5s")),
+                interposer));
+    }
+
+    private static String idOf(int node) {
+        return "warm_up_" + (node + 1);
+    }
+
+    /** The first of some consecutive ones, in the range that the system gives out, where no other server expects its own. */
+    private static int freePorts(int count) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                for (int offset = 1; offset < count; offset++) {
+                    new ServerSocket(first.getLocalPort() + offset, 1, InetAddress.getLoopbackAddress()).close();
+                }
+                return first.getLocalPort();
+            } catch (IOException e) {
+                if (attempt == PORT_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+}
