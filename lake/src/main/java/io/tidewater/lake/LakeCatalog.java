@@ -150,4 +150,9 @@ final class LakeCatalog implements Catalog {
     public void sealNow(long tableId) {
         roles.withSealer(tableId, TableSealer::sealNow);
     }
+
+    @Override
+    public void sealNow(long tableId, int partition) {
+        roles.withSealer(tableId, sealer -> sealer.sealNow(partition));
+    }
 }

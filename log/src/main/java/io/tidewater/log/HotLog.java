@@ -15,6 +15,7 @@ import io.tidewater.spi.log.Unsealed;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +100,8 @@ final class HotLog implements HotTier, SealSource {
     }
 
     @Override
-    public long backlogBytes(long tableId) {
-        return node.reader().sealableBytes(tableId);
+    public long backlogBytes(long tableId, IntPredicate partitions) {
+        return node.reader().sealableBytes(tableId, partitions);
     }
 
     @Override

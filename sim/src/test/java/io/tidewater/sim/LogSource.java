@@ -9,6 +9,7 @@ import io.tidewater.spi.log.Unsealed;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** A simulated node's log, as its sealer meets it. It may be called only while the node runs. */
 record LogSource(SimNode node) implements SealSource {
@@ -18,8 +19,8 @@ record LogSource(SimNode node) implements SealSource {
     }
 
     @Override
-    public long backlogBytes(long tableId) {
-        return node.log().reader().sealableBytes(TABLE);
+    public long backlogBytes(long tableId, IntPredicate partitions) {
+        return node.log().reader().sealableBytes(TABLE, partitions);
     }
 
     @Override

@@ -2,19 +2,17 @@ package io.tidewater.lake.commit;
 
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
-import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A request to change a table. Each is safe to repeat: a second attempt is refused or changes nothing. */
 public sealed interface Change {
     /** The keys of the objects that were uploaded for this change. */
     default List<String> uploads() {
         return switch (this) {
-            case Append append -> append.file == null ? List.of() : List.of(append.file.key());
+            case Append append -> append.files().stream().map(FileEntry::key).toList();
             case Replace replace ->
                 replace.outputs().stream().map(FileEntry::key).toList();
             case Fold fold ->
@@ -36,9 +34,9 @@ public sealed interface Change {
      * Makes log records durable.
      *
      * @param state their partition states, as {@code StateCodec} encodes them
-     * @param file their rows, or null if they have none
+     * @param files their rows, if they have any
      */
-    record Append(List<Span> spans, byte[] state, @Nullable DataFile file) implements Change {}
+    record Append(List<Span> spans, byte[] state, List<FileEntry> files) implements Change {}
 
     /** Swaps files for others that hold the same rows, apart from any under a retention floor. */
     record Replace(List<FileEntry> inputs, List<FileEntry> outputs) implements Change {}

@@ -16,7 +16,6 @@ import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
-import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
@@ -111,8 +110,7 @@ public final class CommitPlan {
 
     /** The one check that rejects duplicates and gaps: every span starts at its partition's durable end. */
     private boolean append(Change.Append append) {
-        DataFile file = append.file();
-        if (append.spans().isEmpty() || (file != null && isCondemned(file.key()))) {
+        if (append.spans().isEmpty() || append.uploads().stream().anyMatch(this::isCondemned)) {
             return false;
         }
         for (Change.Span span : append.spans()) {
@@ -128,8 +126,8 @@ public final class CommitPlan {
         }
         noteLastRows(append);
         deltas.add(append.state());
-        if (file != null) {
-            layout.add(new FileEntry(file, FileEntry.UNSPLIT, version, version));
+        for (FileEntry entry : append.files()) {
+            layout.add(new FileEntry(entry.file(), entry.day(), version, version));
             addsRows = true;
         }
         return true;

@@ -107,7 +107,7 @@ public final class Committer implements AutoCloseable {
             // Iceberg's schema must never be older than a file's.
             return refuse(ErrorCode.UNAVAILABLE, "has not heard of revision " + proposal.revision());
         }
-        if (proposal.append().file() != null) {
+        if (!proposal.append().files().isEmpty()) {
             tricklesUntilMillis = proposal.trickle() ? Threads.nowMillis() + periodMillis * 9 / 8 : Long.MIN_VALUE;
         }
         return proposal.trickle() && proposal.incarnation() == incarnation

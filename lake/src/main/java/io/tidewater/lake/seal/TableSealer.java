@@ -8,6 +8,7 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.settings.LakeSettings;
@@ -144,6 +145,10 @@ public final class TableSealer implements AutoCloseable {
     public void sealNow() {
         hurried.set(true);
         task.wake();
+    }
+
+    public void sealNow(int partition) {
+        sealNow();
     }
 
     /** The catalog or the cluster has changed. */
@@ -372,7 +377,11 @@ public final class TableSealer implements AutoCloseable {
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
                         (written, state) -> new Change.Append(
-                                spans, state, written.map(this::store).orElse(null)),
+                                spans,
+                                state,
+                                written.stream()
+                                        .map(file -> new FileEntry(store(file), FileEntry.UNSPLIT, 0, 0))
+                                        .toList()),
                         services.threads())
                 .whenComplete((append, failure) -> {
                     if (failure == null) {

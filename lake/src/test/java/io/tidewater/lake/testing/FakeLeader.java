@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /** One node's side of a {@link FakeLog}. Several may believe that they lead a partition. */
@@ -41,8 +42,10 @@ public final class FakeLeader implements SealSource, HotTier {
     @Override
     public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         Map<Integer, LogMark> marks = new HashMap<>();
-        led.forEach(partition ->
-                marks.put(partition, later(durableEnd(partition), after.getOrDefault(partition, LogMark.START))));
+        led.stream()
+                .filter(limit.partitions()::test)
+                .forEach(partition -> marks.put(
+                        partition, later(durableEnd(partition), after.getOrDefault(partition, LogMark.START))));
         openTakes.incrementAndGet();
         Unsealed taken = log.take(marks, limit.bytes(), openTakes::decrementAndGet);
         boolean isCutShort =
@@ -51,8 +54,9 @@ public final class FakeLeader implements SealSource, HotTier {
     }
 
     @Override
-    public long backlogBytes(long tableId) {
+    public long backlogBytes(long tableId, IntPredicate partitions) {
         return led.stream()
+                .filter(partitions::test)
                 .mapToLong(partition -> log.bytesAfter(partition, durableEnd(partition)))
                 .sum();
     }

@@ -5,6 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
@@ -93,7 +94,10 @@ public final class Tables {
     }
 
     public static Change.Append append(List<PartitionState> deltas, @Nullable DataFile file) {
-        return new Change.Append(Change.Span.of(deltas), StateCodec.encode(deltas), file);
+        return new Change.Append(
+                Change.Span.of(deltas),
+                StateCodec.encode(deltas),
+                file == null ? List.of() : List.of(new FileEntry(file, FileEntry.UNSPLIT, 0, 0)));
     }
 
     private static byte[] littleEndian(long value) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,16 +120,16 @@ public final class HotReader {
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#backlogBytes}. */
-    public long sealableBytes(long tableId) {
+    public long sealableBytes(long tableId, IntPredicate partitions) {
         long[] bytes = {0};
-        forEachLed(tableId, replica -> bytes[0] += replica.sealableBytes());
+        forEachLed(tableId, partitions, replica -> bytes[0] += replica.sealableBytes());
         return bytes[0];
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#unsealed}. It throws if a record fails its checksum. */
     public Unsealed unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         List<Claim> claims = new ArrayList<>();
-        forEachLed(tableId, replica -> {
+        forEachLed(tableId, limit.partitions(), replica -> {
             LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
             claims.add(new Claim(replica, from, replica.sealableBytes(), nextRows(replica, from)));
         });
@@ -255,10 +256,14 @@ public final class HotReader {
     }
 
     private void forEachLed(long tableId, Consumer<Replica> action) {
+        forEachLed(tableId, _ -> true, action);
+    }
+
+    private void forEachLed(long tableId, IntPredicate partitions, Consumer<Replica> action) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         for (int partition = 0; partition < replicas.length(); partition++) {
             Replica replica = replicas.get(partition);
-            if (replica != null && replica.isLed()) {
+            if (replica != null && replica.isLed() && partitions.test(partition)) {
                 action.accept(replica);
             }
         }

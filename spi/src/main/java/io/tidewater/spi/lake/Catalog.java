@@ -77,6 +77,11 @@ public interface Catalog {
     /** Someone waits for rows that this node leads and has replicated to become durable: seals them at once. */
     void sealNow(long tableId);
 
+    /** The same for one partition. The others may wait for their time. */
+    default void sealNow(long tableId, int partition) {
+        sealNow(tableId);
+    }
+
     /** Whether this node has found that the store has gone back behind its logs, so that no further row can become durable. */
     default boolean lacksDurableRows(long tableId) {
         return false;

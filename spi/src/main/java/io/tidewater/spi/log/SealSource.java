@@ -3,6 +3,7 @@ package io.tidewater.spi.log;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** The log's side of the handoff. Any thread may call, and nothing here blocks. */
 public interface SealSource {
@@ -11,8 +12,13 @@ public interface SealSource {
      *
      * @param records each takes heap until it is in a file, however small it is
      * @param rows each has a cell in every column of the file, however few columns its batch has
+     * @param partitions it takes nothing of the others
      */
-    record Limit(long bytes, long records, long rows) {
+    record Limit(long bytes, long records, long rows, IntPredicate partitions) {
+        public Limit(long bytes, long records, long rows) {
+            this(bytes, records, rows, _ -> true);
+        }
+
         public static Limit ofBytes(long bytes) {
             return new Limit(bytes, Long.MAX_VALUE, Long.MAX_VALUE);
         }
@@ -30,7 +36,12 @@ public interface SealSource {
     }
 
     /** Bytes of this table's replicated rows that are not durable yet, in the partitions that this node leads. */
-    long backlogBytes(long tableId);
+    default long backlogBytes(long tableId) {
+        return backlogBytes(tableId, _ -> true);
+    }
+
+    /** The same for only some of those partitions. */
+    long backlogBytes(long tableId, IntPredicate partitions);
 
     /** The share of the tightest budget for rows that are not yet durable that is in use, from 0 to 1. */
     double pressure();
