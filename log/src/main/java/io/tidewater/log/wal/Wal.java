@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #segment} and {@link #verifyUnlessJustDone}.
  */
 public final class Wal {
+    /** Pinned segments are unmapped only this often. */
+    private static final int PINNED_SECONDS = 5;
+
     public static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
 
     private static final int MAX_BUFFER_BYTES = 1 << 20;
@@ -272,13 +275,15 @@ public final class Wal {
 
     /** Recycles files, and keeps the pages that are mapped in to about the given size. */
     public void tick(long nowMillis, long maxResidentBytes) {
+        // A seal passes over its records many times, and would fault them in again for each.
+        boolean sparesPinned = nowMillis / 1_000 / PINNED_SECONDS == tickedSeconds / PINNED_SECONDS;
         tickedSeconds = nowMillis / 1_000;
         pool.tick(nowMillis);
         long residentBytes = 0;
         for (Segment segment : segments.reversed()) {
             if (segment.resident) {
                 residentBytes += segment.end;
-                if (residentBytes > maxResidentBytes) {
+                if (residentBytes > maxResidentBytes && !(sparesPinned && segment.isPinned())) {
                     // A reader that holds a pin can bring pages back without saying so.
                     segment.resident = segment.isPinned();
                     disk.chore(segment.file::unload, () -> {});
