@@ -30,6 +30,7 @@ class CheckTest {
             "http gaugeread cut_and_token ok",
             "http gaugeread search ok",
             "http gaugeread view ok",
+            "http keyedread changes ok",
             "http heldstatus not_written",
             "http heldwrite FENCED",
             "http keyuse revoke ok",

@@ -58,6 +58,7 @@ public final class Postgres implements Sql, AutoCloseable {
             set(connection, "after", question.after());
             set(connection, "at", question.at());
             set(connection, "since", question.since());
+            set(connection, "changes", question.changes() ? "on" : null);
             return question.parameters().isEmpty()
                     ? select(connection, question.sql())
                     : selectPrepared(connection, question);

@@ -26,12 +26,24 @@ public interface Sql {
             @Nullable String at,
             boolean staleOk,
             @Nullable String since,
-            @Nullable Level follow) {
+            @Nullable Level follow,
+            boolean changes) {
         public static final String TOKEN_SEPARATOR = ",";
 
         public Question(
                 String sql, List<Object> parameters, @Nullable String after, @Nullable String at, boolean staleOk) {
             this(sql, parameters, after, at, staleOk, null, null);
+        }
+
+        public Question(
+                String sql,
+                List<Object> parameters,
+                @Nullable String after,
+                @Nullable String at,
+                boolean staleOk,
+                @Nullable String since,
+                @Nullable Level follow) {
+            this(sql, parameters, after, at, staleOk, since, follow, false);
         }
 
         public Question(String sql, @Nullable String after, @Nullable String at, boolean staleOk) {

@@ -280,6 +280,39 @@ public sealed interface Event {
         public record Found(Gauge gauge, List<String> values) {}
     }
 
+    /** A write of {@link Reading#ofBatch}, which is repeated until it is replicated. {@code position} is its last row's. */
+    record KeyedWrite(Call call, String table, int batch, int partition, long position) implements Exchange {}
+
+    /**
+     * A read of that table. Every write that its cut can have was acknowledged before it.
+     *
+     * @param subject the meter or feeder, if its form names one
+     * @param since given if it reads changes
+     * @param cut the positions of the cut that came with the answer
+     * @param acrossRestore whether {@code at} is from an earlier era
+     * @param hash see {@link Reading#hashOf}
+     */
+    record KeyedRead(
+            Call call,
+            String table,
+            Form form,
+            int subject,
+            long @Nullable [] since,
+            long @Nullable [] at,
+            long @Nullable [] cut,
+            boolean acrossRestore,
+            int lines,
+            long hash)
+            implements Exchange {
+        public enum Form {
+            TABLE,
+            METER,
+            FEEDER,
+            VIEW,
+            SEARCH
+        }
+    }
+
     /** The status call by which a holder got a producer ID. */
     record Opened(Call call, String producer, long generation) implements Exchange {}
 
@@ -298,7 +331,7 @@ public sealed interface Event {
 
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 5;
+        public static final int FORMAT = 6;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */

@@ -12,6 +12,8 @@ public final class Labels {
                     case Event.Read read -> " " + read.source();
                     case Event.Lookup lookup -> " " + lookup.selection().shape();
                     case Event.Increment read -> " " + (read.follow() == null ? read.source() : read.follow());
+                    case Event.KeyedRead read ->
+                        " " + (read.acrossRestore() ? "restored" : read.since() == null ? read.form() : "changes");
                     case Event.KeyUse use -> " " + use.action();
                     case Event.GaugeRead read -> " " + (read.acrossRestore() ? "restored" : read.path());
                     default -> "";

@@ -97,6 +97,7 @@ public final class Workload {
         session.nodes.forEach(node -> observe(new Counters(session, node)::step, LIST_GAP_MILLIS));
         SplittableRandom outside = random.split();
         observe(() -> readFromOutside(session.anyNode(outside)), LIST_GAP_MILLIS);
+        observe(new Corrector(session, random.split())::step, READ_GAP_MILLIS);
     }
 
     /** Besides the steady ones, a crowd asks one node at once, since a node may answer waiting reads together. */

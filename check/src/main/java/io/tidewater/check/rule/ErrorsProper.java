@@ -10,6 +10,7 @@ import io.tidewater.check.history.Event.GaugeRead;
 import io.tidewater.check.history.Event.HeldWrite;
 import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.KeyUse;
+import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.NamedRead;
 import io.tidewater.check.history.Event.NamedWrite;
 import io.tidewater.check.history.Event.RecentRead;
@@ -71,6 +72,7 @@ final class ErrorsProper implements Rule {
             case Increment read when read.since() != null -> Set.of(Call.POSITION_LOST);
             case HeldWrite _ -> Set.of(Call.FENCED);
             case GaugeRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
+            case KeyedRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

@@ -34,6 +34,7 @@ public final class Judge {
             new StatusRises(),
             new HoldersApart(),
             new ValuesKept(),
+            new CorrectionsExact(),
             new RefusalsAddNothing(),
             new DefinitionsKept(),
             new NamesFollowed(),

@@ -12,12 +12,15 @@ import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.GaugeRead;
 import io.tidewater.check.history.Gauge;
 import io.tidewater.check.history.Level;
+import io.tidewater.check.history.Reading;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
-/** The rules for widened values, and for the holders of one producer ID. */
+/** The rules for widened values, for primary keys, and for the holders of one producer ID. */
 class ValueRulesTest {
     private static final Gauge WIDE = Gauge.of(1, 0, true);
     private static final String EXACT = "1.23456794125E8";
@@ -37,6 +40,60 @@ class ValueRulesTest {
                         "ValuesKept",
                         "a durable row lost in a restore",
                         story -> read(write(story, Level.DURABLE), LOST, true)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> corrections() {
+        List<Reading> sent = Reading.ofBatch(0);
+        List<Reading> winners = List.copyOf(sent.stream()
+                .collect(Collectors.toMap(
+                        row -> List.of(row.meter(), row.slot()),
+                        row -> row,
+                        (first, later) -> first.version() > later.version() ? first : later))
+                .values());
+        long[] once = {sent.size(), 0};
+        long[] twice = {sent.size(), sent.size()};
+        String rule = "CorrectionsExact";
+        return Stream.of(
+                allows("each key once", story -> resent(story, null, twice, winners, List.of())),
+                allows("a row that replaces its copy", story -> resent(story, once, twice, winners, winners)),
+                catches(
+                        rule,
+                        "a replaced row",
+                        story -> resent(
+                                story,
+                                null,
+                                twice,
+                                Stream.concat(winners.stream(), Stream.of(winners.getFirst()))
+                                        .toList(),
+                                List.of())),
+                catches(
+                        rule,
+                        "changes that take nothing back",
+                        story -> resent(story, once, twice, winners, List.of())),
+                catches(rule, "an old cut", story -> resent(story, null, once, winners, List.of())));
+    }
+
+    /** One batch is written to two partitions, and then read. */
+    private static Story resent(Story story, long[] since, long[] cut, List<Reading> come, List<Reading> gone) {
+        List<List<Long>> lines = new ArrayList<>();
+        come.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), 1L)));
+        gone.forEach(row -> lines.add(List.of((long) row.meter(), (long) row.slot(), (long) row.wh(), -1L)));
+        for (int partition = 0; partition < 2; partition++) {
+            story.add(new Event.KeyedWrite(
+                    story.call(null), "t", 0, partition, Reading.ofBatch(0).size()));
+        }
+        return story.add(new Event.KeyedRead(
+                story.call(null),
+                "t",
+                Event.KeyedRead.Form.TABLE,
+                0,
+                since,
+                null,
+                cut,
+                false,
+                lines.size(),
+                Reading.hashOf(lines)));
     }
 
     @TestFactory

@@ -1,0 +1,201 @@
+package io.tidewater.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.client.Http;
+import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.Sql;
+import io.tidewater.check.client.Sql.Answer;
+import io.tidewater.check.client.Sql.Question;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event.Cut;
+import io.tidewater.check.history.Event.Definition;
+import io.tidewater.check.history.Event.KeyedRead;
+import io.tidewater.check.history.Event.KeyedRead.Form;
+import io.tidewater.check.history.Event.KeyedWrite;
+import io.tidewater.check.history.Level;
+import io.tidewater.check.history.Reading;
+import io.tidewater.core.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes versions of the same keys to all partitions of a table with a primary key. It reads the table, its view, its search and
+ * their changes, at fresh cuts and at random earlier ones. After a restore it reads some old cuts, and goes on with a new table.
+ */
+final class Corrector {
+    private static final int BATCHES_PER_TABLE = 400;
+    private static final int READS_PER_STEP = 3;
+    private static final int READS_AFTER_RESTORE = 12;
+    private static final int DURABLE_ONE_IN = 16;
+
+    /** It makes a search of an older table too large to be resolved in Java. */
+    private static final String PADDING = " pad".repeat(250);
+
+    private final Session session;
+    private final SplittableRandom random;
+    private final List<Sql> interfaces;
+    private final List<Cut> cuts = new ArrayList<>();
+    private @Nullable String table;
+    private int tables;
+    private int era;
+    private int batches;
+    private int readsAfterRestore;
+
+    Corrector(Session session, SplittableRandom random) {
+        this.session = session;
+        this.random = random;
+        this.interfaces = session.newInterfaces();
+    }
+
+    void step() {
+        String name = table;
+        if (name == null) {
+            create("corrected_" + tables++);
+            return;
+        }
+        boolean isRestored = session.history.era() != era;
+        // While a write is in doubt, only the cuts from before it have known rows.
+        boolean isSettled = !isRestored && write(name);
+        for (int read = 0; read < READS_PER_STEP && (isSettled || !cuts.isEmpty()); read++) {
+            read(name, isSettled && (read == 0 || cuts.isEmpty()) ? null : Session.any(cuts, random));
+        }
+        if (batches == BATCHES_PER_TABLE
+                || (isRestored && (cuts.isEmpty() || readsAfterRestore >= READS_AFTER_RESTORE))) {
+            session.abandoned.add(name);
+            table = null;
+        }
+    }
+
+    private void create(String name) {
+        boolean exists = Stream.of(
+                        "CREATE TABLE %s (meter INT, slot INT, version INT, feeder INT, wh INT, note TEXT, PRIMARY KEY (meter, slot))"
+                                + " WITH (partitions = 4, key = 'meter', version = 'version')",
+                        "CREATE MATERIALIZED VIEW %1$s_load AS SELECT feeder, sum(wh) AS wh, max(wh) AS peak FROM %1$s GROUP BY 1",
+                        "CREATE SEARCH INDEX %1$s_notes ON %1$s (note)")
+                .allMatch(sql -> session.define(
+                                random, sql.formatted(name), call -> new Definition(call, Definition.Verb.CREATE, name))
+                        .call()
+                        .succeeded());
+        if (!exists) {
+            session.abandoned.add(name);
+            return;
+        }
+        table = name;
+        era = session.history.era();
+        batches = 0;
+        readsAfterRestore = 0;
+        cuts.clear();
+    }
+
+    /** Each batch has a producer of its own, which spreads them over the partitions. */
+    private boolean write(String name) {
+        Level level = random.nextInt(DURABLE_ONE_IN) == 0 ? Level.DURABLE : Level.REPLICATED;
+        String path = "/v1/tables/%s/rows?producer=batch%d&sequence=0&level=%s&timeout_ms=%d"
+                .formatted(name, batches, level.text(), Sql.TIMEOUT_MILLIS);
+        String csv = Reading.ofBatch(batches).stream()
+                .map(row -> "%d,%d,%d,%d,%d,%s"
+                        .formatted(
+                                row.meter(),
+                                row.slot(),
+                                row.version(),
+                                row.feeder(),
+                                row.wh(),
+                                (row.leaks() ? "leak" : "fine") + PADDING))
+                .collect(Collectors.joining("\n", "meter,slot,version,feeder,wh,note\n", "\n"));
+        KeyedWrite write = session.history.record(era, () -> {
+            Reply reply = session.http.post(
+                    session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+            return new KeyedWrite(
+                    reply.call(),
+                    name,
+                    batches,
+                    reply.body().path("partition").asInt(),
+                    reply.body().path("position").asLong());
+        });
+        if (write.call().succeeded()) {
+            batches++;
+            keepDurableWatermark(name);
+        }
+        return write.call().succeeded();
+    }
+
+    /** Its partitions lag by different amounts, so it can have a correction without the row that came before. */
+    private void keepDurableWatermark(String name) {
+        String path = "/v1/tables/%s/watermarks?timeout_ms=500".formatted(name);
+        String token = session.history
+                .during(era, () -> session.http.get(session.anyNode(random), path, Sql.TIMEOUT_MILLIS))
+                .body()
+                .at("/stages/durable/token")
+                .textValue();
+        if (token != null) {
+            keep(token);
+        }
+    }
+
+    private void keep(String token) {
+        cuts.add(new Cut(era, token, Token.parse(token).cuts().getFirst().positions()));
+    }
+
+    private void read(String name, @Nullable Cut at) {
+        Form form = Session.any(List.of(Form.values()), random);
+        int subject = random.nextInt(form == Form.METER ? Reading.METERS : Reading.FEEDERS);
+        List<Cut> earlier =
+                cuts.stream().filter(cut -> at == null || isWithin(cut, at)).toList();
+        Cut since = earlier.isEmpty() || random.nextBoolean() ? null : Session.any(earlier, random);
+        Question question = new Question(
+                sqlOf(form, name, subject, since == null ? "1" : "_sign"),
+                List.of(),
+                null,
+                at == null ? null : at.token(),
+                false,
+                since == null ? null : since.token(),
+                null,
+                since != null);
+        int now = at == null ? era : session.history.era();
+        session.history.within(now, () -> {
+            Answer answer = Session.any(interfaces, random).ask(session.anyNode(random), question);
+            List<List<Long>> lines = answer.rows()
+                    .valueStream()
+                    .map(row -> row.valueStream().map(JsonNode::asLong).toList())
+                    .toList();
+            session.history.record(new KeyedRead(
+                    answer.call(),
+                    name,
+                    form,
+                    subject,
+                    since == null ? null : since.positions(),
+                    at == null ? null : at.positions(),
+                    answer.positions(),
+                    now != era,
+                    lines.size(),
+                    Reading.hashOf(lines)));
+            if (at == null && answer.call().succeeded()) {
+                keep(answer.cut());
+            }
+            if (now != era && (answer.call().succeeded() || answer.call().failedWith(Call.POSITION_LOST))) {
+                readsAfterRestore++;
+            }
+        });
+    }
+
+    private static boolean isWithin(Cut cut, Cut other) {
+        return IntStream.range(0, cut.positions().length)
+                .allMatch(partition -> cut.positions()[partition] <= other.positions()[partition]);
+    }
+
+    private static String sqlOf(Form form, String name, int subject, String sign) {
+        String rows = "SELECT meter, slot, wh, %s FROM %s".formatted(sign, name);
+        return switch (form) {
+            case TABLE -> rows;
+            case METER -> rows + " WHERE meter = " + subject;
+            case FEEDER -> rows + " WHERE feeder = " + subject;
+            case SEARCH -> rows + " WHERE matches(note, 'leak')";
+            case VIEW -> "SELECT feeder, wh, peak, %s FROM %s_load".formatted(sign, name);
+        };
+    }
+}
