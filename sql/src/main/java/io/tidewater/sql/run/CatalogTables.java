@@ -45,7 +45,7 @@ final class CatalogTables {
                 "tables",
                 "name TEXT, kind TEXT, table_name TEXT, table_id BIGINT, partitions INTEGER, schema_version INTEGER,"
                         + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT,"
-                        + " version_column TEXT",
+                        + " primary_key TEXT, version_column TEXT",
                 (access, _) -> names.all(access).stream().map(entry -> tableRow(entry, access)));
     }
 
@@ -105,12 +105,7 @@ final class CatalogTables {
             }
             return Stream.empty();
         }
-        PrimaryKey key = entry.kind() == ObjectKind.TABLE ? entry.table().primaryKey() : null;
-        List<String> keyNames = key == null
-                ? List.of()
-                : key.columnsIn(entry.table().schema()).stream()
-                        .map(Column::name)
-                        .toList();
+        List<String> keyNames = primaryKeyOf(entry);
         for (Described column : columns) {
             int inKey = keyNames.indexOf(column.name());
             rows.add(Arrays.asList(
@@ -144,10 +139,20 @@ final class CatalogTables {
                                 : null;
                     case TABLE, INDEX -> indexedColumn(entry);
                 },
+                primaryKeyOf(entry).isEmpty() ? null : String.join(", ", primaryKeyOf(entry)),
                 Optional.ofNullable(table.primaryKey())
                         .flatMap(key -> key.versionIn(table.schema()))
                         .map(Column::name)
                         .orElse(null));
+    }
+
+    private static List<String> primaryKeyOf(Entry entry) {
+        PrimaryKey key = entry.kind() == ObjectKind.TABLE ? entry.table().primaryKey() : null;
+        return key == null
+                ? List.of()
+                : key.columnsIn(entry.table().schema()).stream()
+                        .map(Column::name)
+                        .toList();
     }
 
     /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */

@@ -27,13 +27,11 @@ pg_may = CASE WHEN to_regclass($1) IS NULL OR lower($2) IN ('update', 'truncate'
 has_table_privilege = CASE WHEN $3 IS NULL THEN pg_may($1, $2) ELSE pg_may($2, $3) END;
 has_any_column_privilege = has_table_privilege($1, $2, $3);
 
--- Nothing has a comment, a default, a constraint, a trigger or PostgreSQL's kind of index.
+-- Nothing has a comment, a default or a trigger.
 obj_description = CAST(NULL AS TEXT);
 col_description = CAST(NULL AS TEXT);
 shobj_description = CAST(NULL AS TEXT);
 pg_get_expr = CAST(NULL AS TEXT);
-pg_get_constraintdef = CAST(NULL AS TEXT);
-pg_get_indexdef = CAST(NULL AS TEXT);
 pg_get_partkeydef = CAST(NULL AS TEXT);
 pg_get_triggerdef = CAST(NULL AS TEXT);
 pg_get_serial_sequence = CAST(NULL AS TEXT);
@@ -43,7 +41,17 @@ pg_get_function_arguments = CAST(NULL AS TEXT);
 pg_tablespace_location = CAST(NULL AS TEXT);
 pg_stat_get_numscans = CAST(NULL AS BIGINT);
 pg_indexam_has_property = false;
-information_schema._pg_expandarray = {'x': $1[1], 'n': 1};
+
+-- The only constraints and indexes are primary keys.
+pg_get_constraintdef = SELECT 'PRIMARY KEY (' || array_to_string(found_names, ', ') || ')'
+  FROM (SELECT oid AS found_oid, names AS found_names FROM pg_primary_keys) WHERE found_oid = $1;
+pg_get_indexdef = list_extract((SELECT found_parts
+  FROM (SELECT oid AS found_oid, list_prepend(
+          concat('CREATE UNIQUE INDEX ', name, ' ON public.', table_name, ' USING btree (', array_to_string(names, ', '), ')'),
+          names) AS found_parts
+        FROM pg_primary_keys)
+  WHERE found_oid = $1), coalesce($2, 0) + 1);
+information_schema._pg_expandarray = unnest(list_transform($1, lambda found_value, found_place: {'x': found_value, 'n': found_place}));
 
 -- Sizes are in system.files, and not known here.
 pg_table_size = CAST(NULL AS BIGINT);

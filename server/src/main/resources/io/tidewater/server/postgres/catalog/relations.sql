@@ -1,11 +1,11 @@
 -- PostgreSQL's catalog as of version 14, each relation as "name = query;". Only the columns that tools ask for are here.
 
 -- Tables and views. An OID comes from the table's ID and the name, so it is the same on every node.
-pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) AS oid, name, kind,
+pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) AS oid, name, kind, primary_key,
     replace(definition, chr(10) || '/* dialect: postgres */', '') AS definition
   FROM system.tables WHERE kind <> 'index';
 
-pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable,
+pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable, c.primary_key_ordinal,
     coalesce(pg_oid_of_type(regexp_replace(c.type, '\(\d+, ?\d+\)$', '')),
              CASE WHEN regexp_matches(c.type, '^(STRUCT|MAP|UNION)|\]$') THEN 114 ELSE 25 END) AS type_oid,
     TRY_CAST(regexp_extract(c.type, '^DECIMAL\((\d+), ?\d+\)$', 1) AS INTEGER) AS digits,
@@ -23,13 +23,14 @@ pg_roles = SELECT 10 AS oid, 'tidewater' AS rolname, false AS rolsuper, true AS 
   CAST(NULL AS TIMESTAMPTZ) AS rolvaliduntil;
 
 pg_class = SELECT oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner, 0 AS relam,
-    0 AS reltablespace, 0 AS relpages, CAST(-1 AS REAL) AS reltuples, 0 AS reltoastrelid, false AS relhasindex,
-    'p' AS relpersistence, CASE kind WHEN 'view' THEN 'm' WHEN 'plain_view' THEN 'v' ELSE 'r' END AS relkind,
+    0 AS reltablespace, 0 AS relpages, CAST(-1 AS REAL) AS reltuples, 0 AS reltoastrelid, primary_key IS NOT NULL AS relhasindex,
+    'p' AS relpersistence, CASE kind WHEN 'view' THEN 'm' WHEN 'plain_view' THEN 'v' WHEN 'key' THEN 'i' ELSE 'r' END AS relkind,
     0 AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, CAST(NULL AS TEXT[]) AS relacl,
     CAST(NULL AS TEXT[]) AS reloptions, CAST(NULL AS TEXT) AS relpartbound
-  FROM pg_relations;
+  FROM (SELECT oid, name, kind, primary_key FROM pg_relations
+        UNION ALL SELECT oid + 2000000000, name || '_pkey', 'key', NULL FROM pg_relations WHERE primary_key IS NOT NULL);
 
 pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid AS atttypid, t.typlen AS attlen,
     ordinal AS attnum, coalesce(digits * 65536 + fraction_digits + 4, -1) AS atttypmod, 0 AS attndims,
@@ -81,26 +82,41 @@ information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS ta
     'pg_catalog' AS udt_schema, t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
   FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid ORDER BY table_name, ordinal;
 
+-- A primary key is both a constraint and an index, under one OID.
+pg_primary_keys = SELECT relation_oid + 2000000000 AS oid, relation_oid, table_name, table_name || '_pkey' AS name,
+    list(ordinal ORDER BY primary_key_ordinal) AS ordinals,
+    list(quote_ident(column_name) ORDER BY primary_key_ordinal) AS names
+  FROM pg_fields WHERE primary_key_ordinal IS NOT NULL GROUP BY relation_oid, table_name;
+
+pg_constraint = SELECT oid, name AS conname, 2200 AS connamespace, 'p' AS contype, false AS condeferrable,
+    false AS condeferred, relation_oid AS conrelid, 0 AS contypid, oid AS conindid, 0 AS conparentid, 0 AS confrelid,
+    '' AS confupdtype, '' AS confdeltype, ordinals AS conkey, CAST(NULL AS INTEGER[]) AS confkey
+  FROM pg_primary_keys;
+
+pg_index = SELECT oid AS indexrelid, relation_oid AS indrelid, len(ordinals) AS indnatts, len(ordinals) AS indnkeyatts,
+    zeros AS indclass, zeros AS indcollation, true AS indisunique, true AS indisprimary, false AS indisclustered,
+    true AS indisvalid, false AS indisreplident, ordinals AS indkey, zeros AS indoption, CAST(NULL AS TEXT) AS indexprs,
+    CAST(NULL AS TEXT) AS indpred
+  FROM (SELECT *, list_transform(ordinals, lambda place: 0) AS zeros FROM pg_primary_keys);
+
+information_schema.table_constraints = SELECT 'tidewater' AS constraint_catalog, 'public' AS constraint_schema,
+    name AS constraint_name, 'tidewater' AS table_catalog, 'public' AS table_schema, table_name, 'PRIMARY KEY' AS constraint_type
+  FROM pg_primary_keys;
+
+information_schema.key_column_usage = SELECT 'tidewater' AS constraint_catalog, 'public' AS constraint_schema,
+    table_name || '_pkey' AS constraint_name, 'tidewater' AS table_catalog, 'public' AS table_schema, table_name, column_name,
+    primary_key_ordinal AS ordinal_position
+  FROM pg_fields WHERE primary_key_ordinal IS NOT NULL;
+
 -- What Tidewater has none of.
-information_schema.table_constraints = SELECT '' AS constraint_schema, '' AS constraint_name, '' AS table_schema,
-  '' AS table_name, '' AS constraint_type WHERE false;
-information_schema.key_column_usage = SELECT '' AS constraint_schema, '' AS constraint_name, '' AS table_schema,
-  '' AS table_name, '' AS column_name, 0 AS ordinal_position WHERE false;
 pg_am = SELECT 0 AS oid, '' AS amname WHERE false;
 pg_attrdef = SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
 pg_auth_members = SELECT 0 AS roleid, 0 AS member WHERE false;
 pg_collation = SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
-pg_constraint = SELECT 0 AS oid, '' AS conname, 0 AS connamespace, '' AS contype, false AS condeferrable,
-  false AS condeferred, 0 AS conrelid, 0 AS contypid, 0 AS conindid, 0 AS conparentid, 0 AS confrelid, '' AS confupdtype,
-  '' AS confdeltype, [0] AS conkey, [0] AS confkey WHERE false;
 pg_depend = SELECT 0 AS classid, 0 AS objid, 0 AS refclassid, 0 AS refobjid, 0 AS refobjsubid, '' AS deptype WHERE false;
 pg_description = SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
 pg_enum = SELECT 0 AS oid, 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
 pg_extension = SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion WHERE false;
-pg_index = SELECT 0 AS indexrelid, 0 AS indrelid, 0 AS indnatts, 0 AS indnkeyatts, [0] AS indclass, [0] AS indcollation,
-  false AS indisunique, false AS indisprimary,
-  false AS indisclustered, false AS indisvalid, false AS indisreplident, [0] AS indkey, [0] AS indoption,
-  '' AS indexprs, '' AS indpred WHERE false;
 pg_inherits = SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false;
 pg_opclass = SELECT 0 AS oid, '' AS opcname, false AS opcdefault WHERE false;
 pg_policy = SELECT '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive, [0] AS polroles,

@@ -1,0 +1,1 @@
+# Primary keys, resolved at each read
