@@ -72,7 +72,7 @@ def test_the_billing_example(run, cluster):
     )
 
     assert bill == again == "[{'meter_id': 1, 'cents': 15}, {'meter_id': 2, 'cents': 15}]"
-    assert with_late == "[{'meter_id': 1, 'cents': 21}]"
+    assert with_late == "[{'meter_id': 1, 'cents': 21}, {'meter_id': 2, 'cents': -3}]"
 
 
 def test_the_dashboard_example(run, cluster):

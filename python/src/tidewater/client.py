@@ -104,6 +104,7 @@ class Client:
         at: Tokens = (),
         since: Tokens = (),
         follow: str | None = None,
+        changes: bool = False,
         stale_ok: bool = False,
         timeout: float | None = None,
     ) -> Result:
@@ -117,6 +118,8 @@ class Client:
                 "follow": follow,
                 "stale_ok": stale_ok,
                 "format": "arrow",
+                # Nodes of 0.4.0 refuse an option that they do not know.
+                **({"changes": True} if changes else {}),
             }
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
@@ -137,11 +140,20 @@ class Client:
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
 
     def follow(
-        self, sql: str, params: Sequence[object] = (), *, since: Tokens | None = None, level: str = "replicated"
+        self,
+        sql: str,
+        params: Sequence[object] = (),
+        *,
+        since: Tokens | None = None,
+        level: str = "replicated",
+        changes: bool = False,
     ) -> Iterator[Result]:
-        """Runs a SELECT on each set of a table's new rows, for ever. To resume, pass the last `cut` as `since`."""
+        """Runs a SELECT on each set of a table's new rows, for ever. To resume, pass the last `cut` as `since`.
+
+        With `changes` it also reads the rows that have gone. Their hidden column `_sign` is -1, and that of others 1.
+        """
         while True:
-            result = self.query(sql, params, since=since or (), follow=level)
+            result = self.query(sql, params, since=since or (), follow=level, changes=changes)
             since = result.cut
             if result.arrow.num_rows:
                 yield result

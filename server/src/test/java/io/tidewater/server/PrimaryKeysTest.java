@@ -334,11 +334,24 @@ class PrimaryKeysTest {
         try (Connection connection = DriverManager.getConnection(
                         "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(0) + 2));
                 Statement statement = connection.createStatement()) {
+            try (ResultSet key = connection.getMetaData().getPrimaryKeys(null, "public", "asked")) {
+                key.next();
+                assertThat(key.getString("COLUMN_NAME")).isEqualTo("k");
+            }
             statement.execute("CREATE MATERIALIZED VIEW asked_peak AS SELECT max(wh) AS wh FROM asked");
             statement.execute("SET tidewater.since = '%s'".formatted(cut));
             assertThatThrownBy(() -> statement.execute("SELECT * FROM asked"))
                     .hasMessageContaining("ask for 'changes'");
             statement.execute("SET tidewater.changes = on");
+            for (String relation : List.of("asked", "asked_peak")) {
+                // PostgreSQL's division of whole numbers: 7 - 5.
+                try (ResultSet halves =
+                        statement.executeQuery("SELECT sum(_sign * wh / 2), min(_sign / 2) FROM " + relation)) {
+                    halves.next();
+                    assertThat(List.of(halves.getString(1), halves.getString(2)))
+                            .containsExactly("2", "0");
+                }
+            }
             try (PreparedStatement insert =
                     connection.prepareStatement("INSERT INTO ledger SELECT k, _sign FROM asked WHERE k = ?")) {
                 assertThat(insert.getParameterMetaData().getParameterCount()).isOne();

@@ -4,6 +4,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.log.sim.Promises;
 import io.tidewater.log.sim.Write;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,8 +21,11 @@ record Digest(long rows, long hash) {
 
     /** What clients wrote in these ranges, which start and end between batches. */
     static Digest written(Promises promises, PositionRanges ranges) {
-        long rows = 0;
-        long hash = 0;
+        return of(rowsWritten(promises, ranges));
+    }
+
+    static List<Row> rowsWritten(Promises promises, PositionRanges ranges) {
+        List<Row> rows = new ArrayList<>();
         for (int range = 0; range < ranges.size(); range++) {
             int partition = ranges.partition(range);
             for (Map.Entry<Long, Write> entry : promises.history(partition)
@@ -30,12 +34,11 @@ record Digest(long rows, long hash) {
                 int count = entry.getValue().batch.rowCount();
                 long firstKey = entry.getValue().batch.column(0).longAt(0);
                 for (int row = 0; row < count; row++) {
-                    hash += hash(partition, entry.getKey() - count + 1 + row, firstKey + row);
+                    rows.add(new Row(partition, entry.getKey() - count + 1 + row, firstKey + row, 0));
                 }
-                rows += count;
             }
         }
-        return new Digest(rows, hash);
+        return rows;
     }
 
     private static long hash(int partition, long position, long key) {

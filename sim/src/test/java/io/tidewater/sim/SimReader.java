@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 final class SimReader {
     private static final int RECENT_RECEIPTS = 8;
     private static final int RETRY_MILLIS = 50;
+    private static final int KEYED_ONE_IN = 8;
 
     private final World world;
     private final Scheduler scheduler;
@@ -162,7 +163,17 @@ final class SimReader {
                 ? new long[world.partitions]
                 : cut.min(scheduler.oneOf(cuts).positions());
         PositionRanges ranges = PositionRanges.between(after, cut.positions());
-        new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> check(ranges, rows)).start();
+        new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> {
+                    check(ranges, rows);
+                    if (whole && answeredQueries % KEYED_ONE_IN == 0) {
+                        KeyedReads.check(
+                                world.promises,
+                                cut,
+                                cut.min(cuts.get(rows.size() % cuts.size()).positions()),
+                                rows);
+                    }
+                })
+                .start();
     }
 
     private void check(PositionRanges ranges, List<Row> rows) {

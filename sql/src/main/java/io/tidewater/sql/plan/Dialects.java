@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Brings statements and materialized views into DuckDB's dialect, by telling the {@link Translator} what they read. */
@@ -27,6 +28,7 @@ final class Dialects {
     private record Catalog(
             Function<String, Optional<Translator.Table>> tables,
             Function<Query, Optional<SqlDialect>> views,
+            Predicate<String> signed,
             boolean isDescribed,
             boolean isShown,
             Consumer<Query> binding)
@@ -39,6 +41,11 @@ final class Dialects {
         @Override
         public Optional<SqlDialect> dialectOfView(Query block) {
             return views.apply(block);
+        }
+
+        @Override
+        public boolean isSigned(String name) {
+            return signed.test(name);
         }
 
         @Override
@@ -68,6 +75,7 @@ final class Dialects {
         Catalog catalog = new Catalog(
                 name -> Optional.ofNullable(sources.get(name)).map(source -> tableOf(source, deadline)),
                 statement::dialectOfView,
+                name -> sources.containsKey(name) && sources.get(name).hidden().contains(Column.SIGN),
                 isDescribed,
                 true,
                 binding);
@@ -109,7 +117,7 @@ final class Dialects {
         };
         return new Translator.Defined(
                 written.withBody(((Select) written.body()).withFrom(rows)),
-                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), false, false, binding));
+                new Catalog(_ -> Optional.of(stored), _ -> Optional.empty(), _ -> false, false, false, binding));
     }
 
     private static Translator.Stored stored(List<Column> fields) {

@@ -2,6 +2,7 @@ package io.tidewater.sql.postgres;
 
 import static io.tidewater.core.schema.Column.PARTITION;
 import static io.tidewater.core.schema.Column.POSITION;
+import static io.tidewater.core.schema.Column.SIGN;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
@@ -45,6 +46,8 @@ final class Blocks {
     private final List<Column> hidden = Stream.of(PARTITION, POSITION)
             .map(field -> column(field.name(), field.type().toString()).hidden())
             .toList();
+
+    private final Column sign = column(SIGN.name(), SIGN.type().toString()).hidden();
 
     private final Terms terms;
     private final Translator.Catalog catalog;
@@ -255,7 +258,8 @@ final class Blocks {
                         .filter(column -> star.relation().isEmpty()
                                 ? !column.isHidden()
                                 : column.isOf(star.relation())
-                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name())))
+                                        && hidden.stream().noneMatch(own -> own.isNamed(column.name()))
+                                        && !(column.isHidden() && column.isNamed(SIGN.name())))
                         .filter(column -> star.exclude().stream()
                                 .noneMatch(name -> column.isNamed(name.path().getLast())))
                         .toList()
@@ -398,6 +402,14 @@ final class Blocks {
     }
 
     private Columns columnsOf(String name) {
+        Columns own = unsignedColumnsOf(name);
+        return catalog.isSigned(name)
+                ? new Columns(() ->
+                        Stream.concat(own.list().stream(), Stream.of(sign)).toList())
+                : own;
+    }
+
+    private Columns unsignedColumnsOf(String name) {
         Columns cte = ctes.get(name);
         return cte != null
                 ? cte
@@ -562,7 +574,7 @@ final class Blocks {
             for (Column column : columns.list()) {
                 String name =
                         named.size() < alias.columns().size() ? alias.columns().get(named.size()) : column.name();
-                boolean isHidden = hidden.contains(column);
+                boolean isHidden = hidden.contains(column) || column.equals(sign);
                 Term value = column.value().referredToAs(Expr.Name.of(name), false);
                 named.add(new Column(
                         alias.name(), name, name.equals(column.name()) ? column.label() : name, value, isHidden));

@@ -35,6 +35,11 @@ public final class Translator {
             return Optional.empty();
         }
 
+        /** Whether the table or materialized view has a hidden {@code _sign}. */
+        default boolean isSigned(String name) {
+            return false;
+        }
+
         /** Whether only the query's types are wanted, before its parameters have values. */
         boolean isDescribed();
 
