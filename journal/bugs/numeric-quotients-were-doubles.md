@@ -45,7 +45,8 @@ Not tried: `floor`, `round` and comparisons could take a DOUBLE estimate, and ca
 
 Wrong guesses: a UNION that holds a null casts to the text `NULL`; and `count(q)` or `q IS NULL` computed the DECIMAL, and so failed on values that nothing needed to fit.
 
-## Still open
+## A scale that is lost
 
 A subquery's or view's column keeps a quotient's value and loses its scale, which PostgreSQL takes as the least scale of a further quotient. So
-`SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) s` has 16 places here and 20 there. Refusing would end every average of averages. A fix needs a hidden column for the scale.
+`SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) s` had 16 places here and 20 there, while we guessed the scale. Refusing all such statements would end every average of averages.
+Now such a quotient is a range, which fails unless rounding or a comparison makes one value of it. A hidden column for the scale would answer more, and was not built.

@@ -19,6 +19,9 @@ SELECT q * 1000000000, greatest(q, 1), q > 1 FROM (SELECT price / n AS q FROM bi
 SELECT to_timestamp(n / 2.0), interval '1 hour' * (n / 2.0), to_char(price / 3, '99999990.00'), json_build_object('q', n / 2.0) FROM bills ORDER BY id
 FAILS SELECT {{price / 0.0|price / 3 % 0|sqrt(-price)|0.0 ^ -n}} FROM bills
 REFUSED SELECT {{ln(price)|exp(n / 2.0)|log(price)|log(2, id)|price ^ 0.5|(SELECT price / 7e12)|(SELECT (n / 3e19::float)::numeric)|stddev(DISTINCT n)}} FROM bills GROUP BY id, n, price ORDER BY id
+REFUSED SELECT {{q / 0.3|q::text|sqrt(q)|q / 0.3 = 1.6666666666666667|round(q / 0.3, 18)|sum(q * 1) OVER () / 0.3}} FROM (SELECT 1 / 2.0 AS q) halves
+SELECT round(avg(q), 2), (sum(q * 2) / 7)::numeric(12,2), avg(q) > 1, sum(q), floor(max(q) / 7) FROM (SELECT price / n AS q FROM bills) u
+SELECT q / 4 FROM (SELECT 1 / 2.0 AS q) halves
 
 -- Aggregates
 SELECT {{avg|sum|min|max|stddev|stddev_pop|variance|var_pop}}({{n|big|price|n / 3.0}}){{| FILTER (WHERE id = 1)}}::text FROM bills

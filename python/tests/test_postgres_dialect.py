@@ -335,12 +335,6 @@ def test_numeric_parameters(real: psycopg.Connection, port: psycopg.Connection, 
             port.execute(f"SELECT 1.0 = {mark}", [Decimal(long)])
 
 
-def test_expected_failure_a_subquery_forgets_a_scale(real: psycopg.Connection, port: psycopg.Connection) -> None:
-    sql = "SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) halves"
-    assert ask(real, sql).rows == [["1.66666666666666666667"]]
-    assert ask(port, sql).rows == [["1.6666666666666667"]]
-
-
 def statements(file: str) -> Iterator[str]:
     """Each line of the file, with one statement for each choice among {{a|b}}."""
     for line in Path(__file__).with_name(file).read_text().splitlines():

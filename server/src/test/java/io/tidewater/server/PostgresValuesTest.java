@@ -106,11 +106,10 @@ class PostgresValuesTest extends PostgresFixture {
     }
 
     @Test
-    void aNumericParameterMayHaveAllTheDigitsOfADouble() throws SQLException {
-        try (Connection prepared = open(2, "prepareThreshold=-1");
-                PreparedStatement select = prepared.prepareStatement("SELECT 3 * ?::numeric")) {
+    void aNumericParameterWithAllTheDigitsOfADoubleIsRefused() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement("SELECT 0.1 >= ?")) {
             select.setBigDecimal(1, new BigDecimal("0.1000000000000000055511151231257827021181583404541015625"));
-            assertThat(rows(select.executeQuery())).containsExactly("0.3");
+            assertThat(stateOf(select::executeQuery)).isEqualTo("22003");
         }
     }
 

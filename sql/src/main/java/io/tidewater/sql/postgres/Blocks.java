@@ -93,7 +93,7 @@ final class Blocks {
             return block.query();
         }
         boolean hasStars = block.items().stream().anyMatch(item -> hasStar(item.expr()));
-        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms);
+        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms, true);
         List<Item> items = new ArrayList<>();
         for (Column column : block.columns().list()) {
             Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);

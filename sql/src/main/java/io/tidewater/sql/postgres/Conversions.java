@@ -32,7 +32,7 @@ final class Conversions {
             case NUMERIC ->
                 type.equalsIgnoreCase("decimal") || type.equalsIgnoreCase("numeric")
                         ? toNumeric(value)
-                        : terms.cast(size < 0 ? value : digits(value), type);
+                        : terms.cast(size < 0 ? value : digits(value, type), type);
             case INT4, INT8 -> terms.cast(whole(value), type);
             case FLOAT4, FLOAT8 -> terms.cast(value.orDigits(), type);
             case TEXT -> {
@@ -80,7 +80,7 @@ final class Conversions {
         return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
             case INT4, INT8 -> whole(value);
             case FLOAT4, FLOAT8 -> value.orDigits();
-            case NUMERIC -> digits(value);
+            case NUMERIC -> digits(value, type);
             case TEXT -> toText(value);
             default -> value;
         };
@@ -113,6 +113,16 @@ final class Conversions {
         };
     }
 
+    private Term digits(Term value, String type) {
+        return value.digits() == null
+                ? digits(value)
+                : StoredTypes.named(type)
+                        .flatMap(decimal ->
+                                numerics.call("round", List.of(value, terms.literal(Expr.Literal.of(decimal.scale())))))
+                        .map(Term::orDigits)
+                        .orElseGet(() -> digits(value));
+    }
+
     private Term whole(Term value) {
         return numerics.call("round", List.of(value)).orElse(value);
     }
@@ -136,7 +146,7 @@ final class Conversions {
             case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
             case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
-            case NUMERIC -> value.isPadded() ? numerics.digits(value) : value;
+            case NUMERIC -> value.isPadded() ? numerics.text(value) : value;
             case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
             case OTHER -> {
                 if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {

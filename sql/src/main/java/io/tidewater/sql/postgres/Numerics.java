@@ -50,6 +50,9 @@ final class Numerics {
         if (digits != null) {
             return digits;
         }
+        if (value.string() != null) {
+            return compute("+", terms.fill("upper($1)", value), 0);
+        }
         // Beside a decimal, a parameter without a type is read as a number.
         Term text = value.expr() instanceof Expr.Parameter
                 ? terms.fill(
@@ -69,7 +72,18 @@ final class Numerics {
     }
 
     Term ofText(Term text) {
-        return of(compute("+", text, 0));
+        // In lower case, an exponent could read as pg_numeric's mark of a lost scale.
+        return of(compute("+", terms.fill("upper($1)", text), 0));
+    }
+
+    /** For a result, which fails unless its value is PostgreSQL's. */
+    Term shown(Term value) {
+        return compute("shown", digits(value), 0);
+    }
+
+    /** For a cast to text, which fails unless its scale is PostgreSQL's too. */
+    Term text(Term value) {
+        return compute("text", digits(value), 0);
     }
 
     Term ofFloat(Term printed) {
@@ -205,9 +219,9 @@ final class Numerics {
         }
         Term high = over.apply("sum", terms.cast(compute("trunc", digits, HIGH_PLACES), decimal(HIGH_PLACES)));
         Term low = over.apply("sum", fitted(compute("beyond", digits, HIGH_PLACES), LOW_PLACES));
-        Term scale = over.apply("max", terms.fill("strlen(split_part($1, '.', 2))", digits));
+        Term scale = over.apply("max", terms.cast(compute("scale", digits, 0), "INTEGER"));
         Term total = compute("+", digits(high), compute("*", digits(low), terms.string("1e-" + HIGH_PLACES)));
-        return compute("round", total, digits(scale));
+        return compute("rescale", total, digits(scale));
     }
 
     private Term fitted(Term digits, int scale) {

@@ -55,6 +55,10 @@ final class Operations {
     private Term compare(Operator operator, Term left, Term right) {
         List<Term> lefts = left.fields();
         List<Term> rights = right.fields();
+        if (left.digits() != null && Numerics.vary(List.of(left, right))) {
+            return terms.operation(operator, List.of(numerics.compare(left, right), terms.literal(Expr.Literal.of(0))))
+                    .withKind(Kind.BOOL);
+        }
         if (lefts.isEmpty() || lefts.size() != rights.size()) {
             return terms.operation(operator, comparable(List.of(left, right))).withKind(Kind.BOOL);
         }

@@ -18,7 +18,7 @@ final class ShownNumerics {
     private ShownNumerics() {}
 
     /** {@code values} are those of the translated query's items. */
-    static Query of(Query query, List<Term> values, Terms terms) {
+    static Query of(Query query, List<Term> values, Terms terms, boolean isStored) {
         if (!(query.body() instanceof Select select)
                 || select.distinctOn() != null
                 || select.groupBy().all()) {
@@ -48,7 +48,13 @@ final class ShownNumerics {
                             .anyMatch(key -> !isKey.test(key) && key.value().contains(isLabel))) {
                 continue;
             }
-            items.set(index, new Item(Expr.Cast.of(numerics.digits(value).expr(), ResultColumn.NUMERIC_TEXT), label));
+            items.set(
+                    index,
+                    new Item(
+                            Expr.Cast.of(
+                                    (isStored ? numerics.digits(value) : numerics.shown(value)).expr(),
+                                    ResultColumn.NUMERIC_TEXT),
+                            label));
             keys.replaceAll(key -> isKey.test(key)
                     ? new Order(numerics.sortKey(value).expr(), key.descending(), key.nullsFirst())
                     : key);

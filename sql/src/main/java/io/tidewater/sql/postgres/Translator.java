@@ -84,7 +84,7 @@ public final class Translator {
         Blocks blocks = new Blocks(terms, catalog, dialect);
         Blocks.Block block = blocks.translate(query, null);
         Query translated = targets.isEmpty() && catalog.isShown()
-                ? ShownNumerics.of(block.query(), block.items(), terms)
+                ? ShownNumerics.of(block.query(), block.items(), terms, false)
                 : blocks.beforeStoring(block, targets);
         if (terms.lacksType()) {
             catalog.requireValid(translated);

@@ -9,11 +9,18 @@ import io.tidewater.spi.sql.ScalarFunction;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * PostgreSQL's {@code numeric} arithmetic, as {@code pg_numeric(operation, left, right)}. Numbers come and go as text, which unlike
  * a DECIMAL gives each value its own scale. The rules for scales are those of PostgreSQL 18's numeric.c.
+ *
+ * <p>A number that passed through a DECIMAL has lost its scale, and ends in {@code e0}. PostgreSQL could round its quotient at any place
+ * from the 16th digit on, so that is a range, {@code low:high}. A range fails unless rounding or a comparison makes one value of it.
  */
 public final class NumericFunctions implements ScalarFunction.Library {
     private static final int MIN_SIGNIFICANT_DIGITS = 16;
@@ -23,6 +30,13 @@ public final class NumericFunctions implements ScalarFunction.Library {
 
     /** PostgreSQL counts in groups of four digits. */
     private static final int GROUP = 4;
+
+    private static final String NO_SCALE = "e0";
+    private static final Set<String> ROUNDS_BY_SCALE = Set.of("/", "variance", "sqrt", "^", "pow", "power");
+    private static final Set<String> SETS_SCALE =
+            Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign", "compare", "fit", "shown");
+    private static final Set<String> MONOTONE =
+            Set.of("+", "-", "*", "/", "sqrt", "abs", "round", "trunc", "floor", "ceil", "ceiling", "sign", "compare");
 
     @Override
     public List<ScalarFunction> functions() {
@@ -36,16 +50,74 @@ public final class NumericFunctions implements ScalarFunction.Library {
                                 ? null
                                 : apply(
                                         all.column(0).textAt(row),
-                                        parse(all.column(1).textAt(row)),
-                                        parse(all.column(2).textAt(row))));
+                                        all.column(1).textAt(row),
+                                        all.column(2).textAt(row)));
             }
         }));
     }
 
-    private static String apply(String operation, BigDecimal left, BigDecimal right) {
-        return operation.equals("sort key")
-                ? sortKey(left)
-                : compute(operation, left, right).toPlainString();
+    private static String apply(String operation, String left, String right) {
+        boolean isSure = isSure(left) && isSure(right);
+        if (!isSure
+                && (operation.equals("text")
+                        || operation.equals("stddev")
+                        || ((left + right).contains(":") && !MONOTONE.contains(operation)))) {
+            throw unsure();
+        }
+        return switch (operation) {
+            case "sort key" -> sortKey(parse(left));
+            case "unpad" -> withoutScale(parse(left));
+            case "scale" -> Integer.toString(isSure ? parse(left).scale() : MAX_DIGITS);
+            case "rescale" -> apply(places(parse(right)) == MAX_DIGITS ? "unpad" : "round", left, right);
+            default ->
+                isSure ? compute(operation, parse(left), parse(right)).toPlainString() : range(operation, left, right);
+        };
+    }
+
+    private static boolean isSure(String number) {
+        return !number.endsWith(NO_SCALE);
+    }
+
+    private static String withoutScale(BigDecimal number) {
+        return number.stripTrailingZeros().toPlainString() + NO_SCALE;
+    }
+
+    private static String range(String operation, String lefts, String rights) {
+        List<BigDecimal> results = new ArrayList<>();
+        for (BigDecimal left : ends(lefts)) {
+            for (BigDecimal right : ends(rights)) {
+                BigDecimal result = compute(operation, left, right);
+                boolean isRounded = ROUNDS_BY_SCALE.contains(operation)
+                        && ((lefts + rights).contains(":")
+                                || result.compareTo(compute(
+                                                operation,
+                                                left.setScale(result.scale() + 2 * DECIMAL_DIGITS, HALF_UP),
+                                                right))
+                                        != 0);
+                BigDecimal slack = isRounded ? result.movePointLeft(MIN_SIGNIFICANT_DIGITS - 1) : BigDecimal.ZERO;
+                results.addAll(List.of(result.subtract(slack), result.add(slack)));
+            }
+        }
+        BigDecimal low = Collections.min(results);
+        BigDecimal high = Collections.max(results);
+        if (low.compareTo(high) != 0) {
+            return withoutScale(low) + ":" + withoutScale(high);
+        }
+        return SETS_SCALE.contains(operation) ? low.toPlainString() : withoutScale(low);
+    }
+
+    private static List<BigDecimal> ends(String range) {
+        List<BigDecimal> ends =
+                Stream.of(range.split(":", 2)).map(NumericFunctions::parse).toList();
+        if (ends.getFirst().signum() != ends.getLast().signum()) {
+            throw unsure();
+        }
+        return ends;
+    }
+
+    private static TidewaterException unsure() {
+        return invalid("the last digits depend on the scale of a numeric that a subquery, a view or GROUP BY computed;"
+                + " round that numeric or the result, or cast that numeric to float8");
     }
 
     private static BigDecimal compute(String operation, BigDecimal left, BigDecimal right) {
@@ -66,7 +138,7 @@ public final class NumericFunctions implements ScalarFunction.Library {
             case "abs", "@" -> left.abs();
             case "sign", "compare" -> BigDecimal.valueOf(left.compareTo(right));
             case "trim_scale" -> left.stripTrailingZeros();
-            case "unpad" -> unpadded(left);
+            case "shown", "text" -> left;
             case "fit" -> fitted(left, places(right));
             case "midway" ->
                 left.setScale(places(right), RoundingMode.FLOOR)
@@ -141,14 +213,6 @@ public final class NumericFunctions implements ScalarFunction.Library {
         int scale = scale(MIN_SIGNIFICANT_DIGITS - (int) digits, base, exponent);
         MathContext precision = new MathContext(scale + (int) digits + DECIMAL_DIGITS);
         return (times < 0 ? divisor(base) : base).pow(times, precision).setScale(scale, HALF_UP);
-    }
-
-    /** Without the zeros that a DECIMAL added. More digits than a float gives are a quotient's, whose places come in groups. */
-    private static BigDecimal unpadded(BigDecimal number) {
-        BigDecimal bare = number.stripTrailingZeros();
-        return bare.precision() < MIN_SIGNIFICANT_DIGITS
-                ? bare
-                : bare.setScale(Math.ceilDiv(bare.scale(), GROUP) * GROUP, HALF_UP);
     }
 
     private static BigDecimal fitted(BigDecimal number, int scale) {

@@ -52,7 +52,7 @@ public final class Parameters {
         if (binary) {
             int oid = declaredOid == UNSPECIFIED ? inferredOid.getAsInt() : declaredOid;
             return PostgresType.withOid(oid)
-                    .map(type -> shortened(BinaryFormat.read(type, bytes)))
+                    .map(type -> requireFits(BinaryFormat.read(type, bytes)))
                     .or(() -> PostgresType.withArrayOid(oid).map(type -> ArrayParameters.fromBinary(type, bytes)))
                     .orElseThrow(() -> SqlState.NOT_SUPPORTED.error(
                             "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
@@ -76,21 +76,14 @@ public final class Parameters {
                 .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
     }
 
-    /**
-     * A number that no DECIMAL holds is refused. But asyncpg sends a float for a {@code numeric} with all the digits of its bits, and
-     * then its printed ones stand for it.
-     */
-    private static Object shortened(Object value) {
+    /** Refuses a number that no DECIMAL holds. */
+    private static Object requireFits(Object value) {
         if (!(value instanceof BigDecimal number)
                 || Math.max((long) number.precision() - Math.min(0, number.scale()), number.scale())
                         <= MAX_DECIMAL_DIGITS) {
             return value;
         }
-        double nearest = number.doubleValue();
-        if (!Double.isFinite(nearest) || number.compareTo(new BigDecimal(nearest)) != 0) {
-            throw SqlState.OUT_OF_RANGE.error("A numeric parameter has over 38 digits; round it, or send it as float8");
-        }
-        return number.scale() > 0 ? BigDecimal.valueOf(nearest) : (Object) nearest;
+        throw SqlState.OUT_OF_RANGE.error("A numeric parameter has over 38 digits; round it, or send it as float8");
     }
 
     /** The elements of an array's text, such as <code>{a,"b c",NULL}</code>. */
@@ -137,7 +130,7 @@ public final class Parameters {
             case INT8, OID -> Long.parseLong(text.strip());
             case FLOAT4 -> (float) parseFloating(text.strip(), true);
             case FLOAT8 -> parseFloating(text.strip(), false);
-            case NUMERIC -> shortened(parseDecimal(text.strip()));
+            case NUMERIC -> requireFits(parseDecimal(text.strip()));
             case BYTEA -> TextFormat.parseBytes(given);
             case DATE, TIMESTAMP -> {
                 Spelling.requireKnownWords(text);
@@ -206,7 +199,7 @@ public final class Parameters {
         BigDecimal number = exact(text);
         return number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE
                 ? (Object) number.longValue()
-                : shortened(number.scale() < 0 ? number.setScale(0) : number);
+                : requireFits(number.scale() < 0 ? number.setScale(0) : number);
     }
 
     private static Object parseDecimal(String text) {
