@@ -26,6 +26,7 @@ public final class Values {
     /** An odd multiplier that spreads nearby numbers over the high bits. */
     public static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
+    private static final int PREFETCHED_BATCHES = 32;
     private static final boolean[] NO_NULLS = new boolean[1024];
 
     public final Bytes heap = new Bytes();
@@ -41,6 +42,10 @@ public final class Values {
     private final BitSet misfits = new BitSet();
 
     private int lastIndex;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private int prefetched;
+
     private int[] ints = new int[0];
     private long[] picked = new long[0];
 
@@ -177,9 +182,26 @@ public final class Values {
     }
 
     public void addAll(int fieldId, List<HotBatch> batches) {
+        int rowCount = 0;
         for (HotBatch rows : batches) {
-            add(fieldId, rows);
+            rowCount += rows.rowCount();
         }
+        reserve(rowCount);
+        for (int at = 0; at < batches.size(); at++) {
+            add(fieldId, batches.get(at));
+            if (at % PREFETCHED_BATCHES == 0) {
+                prefetch(batches, at + 1, Math.min(batches.size(), at + 1 + PREFETCHED_BATCHES));
+            }
+        }
+    }
+
+    /** Touches the column in several batches at once, so that their cache misses overlap. Small batches cost little else. */
+    private void prefetch(List<HotBatch> batches, int from, int to) {
+        int sum = 0;
+        for (int at = from; at < to; at++) {
+            sum += batches.get(at).batch().touch(lastIndex);
+        }
+        prefetched = sum;
     }
 
     /** Adds the field's values in some hot rows. */

@@ -102,6 +102,17 @@ public final class ColumnBatch {
         return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
     }
 
+    /** Brings the start of a column, if there is one at this index, into the cache. The result means nothing. */
+    public int touch(int index) {
+        if (index < 0 || index >= columnCount()) {
+            return 0;
+        }
+        long last = bytes.byteSize() - 1;
+        long body = bytes.get(INT, entry(index) + 8);
+        return bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, body))
+                + bytes.get(ValueLayout.JAVA_BYTE, Math.min(last, body + 63));
+    }
+
     /** The stamp of a batch that is made under this version of the schema. */
     public static int stampOf(int version) {
         return version == 1 ? LAST_STAMP : Math.min(version - 1, LAST_STAMP);
