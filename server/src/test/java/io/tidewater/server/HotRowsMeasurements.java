@@ -105,9 +105,10 @@ public final class HotRowsMeasurements {
             filter.addAll(step, () -> {});
             filter.flush();
         });
+        KeyIndex.Since since = new KeyIndex.Since(TIME, NOW - 3_900 * SECOND);
         KeyIndex index = new KeyIndex();
         print(source + ", key index", steps, step -> {
-            step.forEach(batch -> index.add(KEY, batch));
+            step.forEach(batch -> index.add(KEY, batch, since));
             if (index.sizeBytes() > 16 << 20) {
                 index.forget(new long[] {Long.MAX_VALUE});
             }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For one table's hot rows, which batches may hold a key. It remembers positions and not memory, and a replicated row
@@ -22,27 +23,73 @@ public final class KeyIndex {
     /** A larger batch is indexed in spans of this many rows. */
     private static final int SPAN_ROWS = 1024;
 
+    /** Reading the times of fewer rows would cost more than indexing them. */
+    private static final int MIN_SIFTED_ROWS = 256;
+
+    /** The rows whose time is not null, and at least this. */
+    public record Since(Column time, long least) {
+        /** Whether the filter wants no other rows. */
+        public boolean covers(RowFilter filter) {
+            return filter.leastOf(time) >= least;
+        }
+    }
+
+    private final Values times = new Values(true);
     private final List<Segment> segments = new ArrayList<>();
     private final Values keys = new Values(true);
 
     /** Some rows of one batch. */
     private record Span(int partition, long after, long through) {}
 
-    public void add(Column key, HotBatch rows) {
-        keys.reset(key.type()).add(key.fieldId(), rows);
+    /** Leaves out none, some or all of the rows that {@code since} excludes. */
+    public void add(Column key, HotBatch rows, @Nullable Since since) {
+        for (int from = rows.fromRow(); from < rows.toRow(); from += SPAN_ROWS) {
+            HotBatch span = rows.withRows(from, Math.min(rows.toRow(), from + SPAN_ROWS));
+            int count = since != null && span.rowCount() >= MIN_SIFTED_ROWS && startsBefore(span, since)
+                    ? loadRecentKeys(key, span, since)
+                    : loadKeys(key, span);
+            if (count > 0) {
+                if (segments.isEmpty() || segments.getLast().entries + count > MAX_ENTRIES) {
+                    segments.add(new Segment());
+                }
+                segments.getLast().add(span, keys.words, count);
+            }
+        }
+    }
+
+    private boolean startsBefore(HotBatch span, Since since) {
+        return timesOf(span.withRows(span.fromRow(), span.fromRow() + 1), since)[0] < since.least();
+    }
+
+    private long[] timesOf(HotBatch span, Since since) {
+        times.reset(since.time().type()).add(since.time().fieldId(), span);
+        return times.words;
+    }
+
+    private int loadKeys(Column key, HotBatch span) {
+        keys.reset(key.type()).add(key.fieldId(), span);
         if (Values.isBinary(key.type())) {
             for (int row = 0; row < keys.size; row++) {
                 keys.words[row] = keys.hashOf(keys.words[row]);
             }
         }
-        for (int from = 0; from < keys.size; from += SPAN_ROWS) {
-            int to = Math.min(keys.size, from + SPAN_ROWS);
-            if (segments.isEmpty() || segments.getLast().entries + to - from > MAX_ENTRIES) {
-                segments.add(new Segment());
-            }
-            long after = rows.firstPosition() + rows.fromRow() + from - 1;
-            segments.getLast().add(rows.partition(), after, keys.words, from, to);
+        return keys.size;
+    }
+
+    private int loadRecentKeys(Column key, HotBatch span, Since since) {
+        long[] words = timesOf(span, since);
+        long least = since.least();
+        int rowCount = span.rowCount();
+        int row = 0;
+        while (row < rowCount && words[row] < least) {
+            row++;
         }
+        int count = 0;
+        for (int end = row < rowCount ? loadKeys(key, span) : 0; row < end; row++) {
+            keys.words[count] = keys.words[row];
+            count += words[row] >= least ? 1 : 0;
+        }
+        return count;
     }
 
     /** Ranges that hold every added row whose key the filter names, and few others. */
@@ -101,14 +148,14 @@ public final class KeyIndex {
         /** For each span, its partition above its row count, and the position before it. */
         private long[] places = new long[512];
 
-        void add(int partition, long after, long[] keys, int from, int to) {
+        void add(HotBatch span, long[] keys, int count) {
             if (spans == firstEntries.length) {
                 firstEntries = Arrays.copyOf(firstEntries, 2 * spans);
                 places = Arrays.copyOf(places, 4 * spans);
             }
             int first = entries + 1;
             int last = entries;
-            for (int row = from; row < to; row++) {
+            for (int row = 0; row < count; row++) {
                 long hash = mix(keys[row]);
                 int head = heads[slotOf(hash)];
                 if (head < first || links[head] >>> 16 != tagOf(hash)) {
@@ -118,8 +165,8 @@ public final class KeyIndex {
             }
             entries = last;
             firstEntries[spans] = first;
-            places[2 * spans] = (long) partition << 32 | (to - from);
-            places[2 * spans++ + 1] = after;
+            places[2 * spans] = (long) span.partition() << 32 | span.rowCount();
+            places[2 * spans++ + 1] = span.firstPosition() + span.fromRow() - 1;
         }
 
         void find(long hash, List<Span> found) {

@@ -35,12 +35,14 @@ public final class RowFilter {
     /** A builder that a row has made larger than this is dropped before it is passed on. */
     private static final int LARGE_BYTES = 8 << 20;
 
-    /** What is kept for each row of a step beside its columns. */
-    private static final int ROW_BYTES = 64;
+    /** What each row of a step counts beside its columns. So a step has under 4,096, and its arrays stay in a core's cache. */
+    private static final int ROW_BYTES = 256;
     /** Loading one row by itself costs about as much as this many in a run. */
     private static final int SPARSE_ROWS = 64;
 
     private static final int FEW_GROUPS = 1024;
+
+    private static final List<ColumnType> TIMES = List.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
 
     /** A set of positions. */
     public interface Positions {
@@ -160,6 +162,25 @@ public final class RowFilter {
         return words.length < 2
                 ? words
                 : Arrays.stream(words).sorted().distinct().toArray();
+    }
+
+    /** No row with a lower whole number, date or time in this column meets the filters. Without a limit, the least number. */
+    public long leastOf(Column column) {
+        for (Condition condition : conditions) {
+            if (condition instanceof Condition.OnNumbers numbers && numbers.column().fieldId() == column.fieldId()) {
+                return numbers.lower();
+            }
+        }
+        return Long.MIN_VALUE;
+    }
+
+    /** The first date or time column on which a filter sets a lower limit. */
+    public @Nullable Column limitedTime() {
+        return conditions.stream()
+                .map(Condition::column)
+                .filter(column -> TIMES.contains(column.type()) && leastOf(column) > Long.MIN_VALUE)
+                .findFirst()
+                .orElse(null);
     }
 
     long[] hashesOf(int fieldId) {

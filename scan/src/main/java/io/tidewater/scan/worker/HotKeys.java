@@ -7,6 +7,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.core.schema.ColumnType;
+import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,10 +17,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a {@link KeyIndex} for each table in which keys are being looked up. A lookup first indexes the rows that have come
  * since the last, so the write path pays nothing, and neither does a table that nobody looks into.
+ *
+ * <p>While all lookups ask for recent times, older rows are left out, so a backfill takes no room.
  */
 final class HotKeys {
     static final long SWEEP_MILLIS = 2_000;
     private static final int MAX_IDLE_SWEEPS = 30;
+
+    /** Lookups are taken to go as far back as any of the last ten minutes did, and an hour more. */
+    static final int SWEEPS_PER_PERIOD = 300;
+
+    private static final long SLACK_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private final HotTier hotTier;
     private final BacklogCopies copies;
@@ -38,8 +47,8 @@ final class HotKeys {
      * @param check runs now and then, and throws to stop
      */
     PositionRanges candidates(long tableId, Column key, RowFilter filter, PositionRanges wanted, Runnable check) {
-        Table table = tables.computeIfAbsent(tableId, Table::new);
-        while (table.step(key, wanted)) {
+        Table table = tables.computeIfAbsent(tableId, _ -> new Table(tableId, sinceFor(filter)));
+        while (table.step(key, filter, wanted)) {
             check.run();
         }
         return table.candidates(key, filter, wanted);
@@ -48,6 +57,15 @@ final class HotKeys {
     /** Forgets rows that were durable or copied at the previous sweep, since coordinators may be a version behind. */
     void sweep() {
         tables.values().removeIf(Table::sweep);
+    }
+
+    /** Null if the lookup may want rows of any time. */
+    private static KeyIndex.@Nullable Since sinceFor(RowFilter filter) {
+        Column time = filter.limitedTime();
+        if (time == null || filter.leastOf(time) < Long.MIN_VALUE / 2) {
+            return null;
+        }
+        return new KeyIndex.Since(time, filter.leastOf(time) - (time.type().equals(ColumnType.DATE) ? 1 : SLACK_MICROS));
     }
 
     private final class Table {
@@ -59,16 +77,52 @@ final class HotKeys {
         private long sizeBytes;
         private int idleSweeps;
 
-        Table(long tableId) {
+        /** The index may lack rows that this excludes. */
+        private KeyIndex.@Nullable Since since;
+
+        /** What would have served all lookups of this period. */
+        private KeyIndex.@Nullable Since nextSince;
+
+        private boolean isNewPeriod = true;
+        private int sweeps;
+
+        Table(long tableId, KeyIndex.@Nullable Since since) {
             this.tableId = tableId;
+            this.since = since;
+        }
+
+        /** Starts again with all rows if the lookup may want some that were left out. */
+        private void widenFor(RowFilter filter) {
+            if (since != null && !since.covers(filter)) {
+                since = null;
+                index = new KeyIndex();
+                indexed = PositionRanges.EMPTY;
+                account();
+            }
+            if (isNewPeriod) {
+                nextSince = sinceFor(filter);
+                isNewPeriod = false;
+            } else if (nextSince != null && !nextSince.covers(filter)) {
+                nextSince = nextSince.time().equals(filter.limitedTime()) ? sinceFor(filter) : null;
+            }
+        }
+
+        /** The limit can only rise, since rows below it are missing. */
+        private void endPeriod() {
+            if (nextSince != null
+                    && (since == null || (since.time().equals(nextSince.time()) && since.least() < nextSince.least()))) {
+                since = nextSince;
+            }
+            isNewPeriod = true;
         }
 
         /** Indexes some of the wanted rows, and returns whether another step could index more. */
-        synchronized boolean step(Column key, PositionRanges wanted) {
+        synchronized boolean step(Column key, RowFilter filter, PositionRanges wanted) {
             if (idleSweeps > MAX_IDLE_SWEEPS) {
                 return false;
             }
             idleSweeps = 0;
+            widenFor(filter);
             PositionRanges fresh = indexed.encloses(wanted)
                     ? PositionRanges.EMPTY
                     : wanted.minus(indexed).minus(forgotten);
@@ -86,7 +140,7 @@ final class HotKeys {
         }
 
         synchronized PositionRanges candidates(Column key, RowFilter filter, PositionRanges wanted) {
-            if (idleSweeps > MAX_IDLE_SWEEPS) {
+            if (idleSweeps > MAX_IDLE_SWEEPS || (since != null && !since.covers(filter))) {
                 return wanted;
             }
             PositionRanges found = index.find(key, filter);
@@ -102,7 +156,7 @@ final class HotKeys {
                     added = added.onlyPartitions(partition -> partition < batch.partition());
                     break;
                 }
-                index.add(key, batch);
+                index.add(key, batch, since);
             }
             account();
             indexed = indexed.plus(added);
@@ -116,6 +170,9 @@ final class HotKeys {
                 forgotten = PositionRanges.upTo(lastBoundary);
                 indexed = indexed.minus(forgotten);
                 index.forget(lastBoundary);
+            }
+            if (++sweeps % SWEEPS_PER_PERIOD == 0) {
+                endPeriod();
             }
             lastBoundary = copies.boundary(tableId);
             account();

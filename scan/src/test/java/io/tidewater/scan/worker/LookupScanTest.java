@@ -19,6 +19,8 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,42 @@ class LookupScanTest extends ScanFixture {
 
         assertThat(sorted(result)).isNotEmpty();
         assertThat(result.statistics().hot().rows()).isLessThan(100);
+    }
+
+    @Test
+    void aBackfillIsIndexedOnlyWhileLookupsGoBackToIt() {
+        Instant now = Instant.parse("2027-01-08T12:00:00Z");
+        long micros = now.getEpochSecond() * 1_000_000;
+        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst().worker.copies, 1 << 30);
+        Runnable backfill = () -> {
+            BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+            for (int row = 0; row < 4_096; row++) {
+                rows.addRow(7L, row == 2_000 ? now : row > 3_000 ? null : now.minusSeconds(86_400), row, "");
+            }
+            table.append(0, rows.buildForWrite());
+        };
+        ToLongFunction<@Nullable Long> rowsRead = since -> {
+            List<ColumnFilter> filters = List.of(
+                    new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of()),
+                    new ColumnFilter(TIME.fieldId(), since, null, List.of()));
+            RowFilter filter = new RowFilter(COLUMNS, filters, COLUMNS, _ -> {});
+            PositionRanges wanted = PositionRanges.upTo(table.cut().positions());
+            return table.rowsIn(keys.candidates(1, KEY, filter, wanted, () -> {})).stream()
+                    .mapToLong(HotBatch::rowCount)
+                    .sum();
+        };
+
+        backfill.run();
+        assertThat(rowsRead.applyAsLong(micros)).isEqualTo(1_024);
+        assertThat(rowsRead.applyAsLong(0L)).isEqualTo(4_096);
+
+        for (int sweep = 0; sweep < 2 * HotKeys.SWEEPS_PER_PERIOD; sweep++) {
+            assertThat(rowsRead.applyAsLong(micros)).isEqualTo(4_096);
+            keys.sweep();
+        }
+        backfill.run();
+        assertThat(rowsRead.applyAsLong(micros)).isEqualTo(4_096 + 1_024);
+        assertThat(rowsRead.applyAsLong(null)).isEqualTo(2 * 4_096);
     }
 
     @Test
