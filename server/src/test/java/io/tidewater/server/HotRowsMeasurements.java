@@ -45,7 +45,8 @@ public final class HotRowsMeasurements {
     private static final Column UNREAD = new Column(7, "unread", ColumnType.UUID, true);
     private static final List<Column> READ = List.of(KEY, TIME, FEEDER, ENERGY);
     private static final List<Rollup.Measure> MEASURES = List.of(
-            new Rollup.Measure(Rollup.Function.SUM, ENERGY), new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION));
+            new Rollup.Measure(Rollup.Function.SUM, ENERGY),
+            new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION));
     private static final Rollup VIEW =
             new Rollup(List.of(new Rollup.Key(TIME, 60 * SECOND), new Rollup.Key(FEEDER, 1)), MEASURES);
 
@@ -119,7 +120,10 @@ public final class HotRowsMeasurements {
     private List<HotBatch> step(boolean ofMeters) {
         List<HotBatch> step = new ArrayList<>();
         for (int batch = 0; batch < (ofMeters ? 1_217 : 320); batch++) {
-            step.add(!ofMeters ? batch(125, 400, 1, false) : batch < 17 ? batch(5_000, 2_000, 50, true) : batch(8, 2_000, 1, false));
+            step.add(
+                    !ofMeters
+                            ? batch(125, 400, 1, false)
+                            : batch < 17 ? batch(5_000, 2_000, 50, true) : batch(8, 2_000, 1, false));
         }
         Collections.shuffle(step, random);
         return step;
@@ -131,7 +135,11 @@ public final class HotRowsMeasurements {
         for (int row = 0; row < rowCount; row++) {
             int feeder = first + random.nextInt(ownFeeders);
             rows.column(0).addLong(feeder * 1_500L + random.nextInt(feeders == 400 ? 42 : 1_500));
-            rows.column(1).addLong(NOW - (isBackfill ? (450 + 900L * random.nextInt(1_344)) * SECOND : random.nextLong(2 * SECOND)));
+            rows.column(1)
+                    .addLong(NOW
+                            - (isBackfill
+                                    ? (450 + 900L * random.nextInt(1_344)) * SECOND
+                                    : random.nextLong(2 * SECOND)));
             rows.column(2).addInt(feeder);
             rows.column(3).add(random.nextInt(500) == 0 ? null : random.nextLong(1_000));
             rows.column(4).addInt128(0, 0);
@@ -173,6 +181,7 @@ public final class HotRowsMeasurements {
             leastNanos = Math.min(leastNanos, threads.getCurrentThreadCpuTime() - startNanos);
             bytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
         }
-        System.out.printf("%-24s %5.1f ms and %5.1f MB a second%n", name, leastNanos / 1e6 / SECONDS, bytes / 1e6 / SECONDS);
+        System.out.printf(
+                "%-24s %5.1f ms and %5.1f MB a second%n", name, leastNanos / 1e6 / SECONDS, bytes / 1e6 / SECONDS);
     }
 }

@@ -42,7 +42,8 @@ public final class RowFilter {
 
     private static final int FEW_GROUPS = 1024;
 
-    private static final List<ColumnType> TIMES = List.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
+    private static final List<ColumnType> TIMES =
+            List.of(ColumnType.DATE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
 
     /** A set of positions. */
     public interface Positions {
@@ -167,7 +168,8 @@ public final class RowFilter {
     /** No row with a lower whole number, date or time in this column meets the filters. Without a limit, the least number. */
     public long leastOf(Column column) {
         for (Condition condition : conditions) {
-            if (condition instanceof Condition.OnNumbers numbers && numbers.column().fieldId() == column.fieldId()) {
+            if (condition instanceof Condition.OnNumbers numbers
+                    && numbers.column().fieldId() == column.fieldId()) {
                 return numbers.lower();
             }
         }

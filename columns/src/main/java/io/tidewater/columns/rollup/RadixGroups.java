@@ -163,9 +163,9 @@ final class RadixGroups {
         return count;
     }
 
-    /** A row of each of the groups {@code [from, to)}. */
-    int[] samples(int from, int to) {
-        return Arrays.copyOfRange(rowOfGroup, from, to);
+    /** By group, one of its rows. */
+    int[] samples() {
+        return rowOfGroup;
     }
 
     /** Every row once, in the order that keeps most accesses to the groups' states within the cache. */

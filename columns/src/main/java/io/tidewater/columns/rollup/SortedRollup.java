@@ -4,12 +4,14 @@ import io.tidewater.columns.vector.Columns;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -21,7 +23,7 @@ public final class SortedRollup {
     private static final int FEW_ROWS = 2_048;
 
     /** The arrays that are kept between runs are in no budget, so larger ones last only until the next collection. */
-    private static final long MAX_IDLE_BYTES = 16 << 20;
+    private static final long MAX_IDLE_BYTES = 48 << 20;
 
     /** Each allows for an array's spare room, and for the copy that it grows from. */
     private static final int SORT_ROW_BYTES = 48;
@@ -78,13 +80,21 @@ public final class SortedRollup {
                 + Math.min(groupCount, Measures.MAX_TAKEN) * 2L * VALUE_BYTES * resultColumns.size();
     }
 
-    /** Returns false, having given no rows, if it needs more heap, or the values are too many, too large or too far apart. */
+    /**
+     * Returns false, having given no rows, if it needs more heap, or the values are too many, too large or too far apart.
+     *
+     * @param result must copy a batch that it keeps, since the next one takes its memory
+     */
     public boolean run(List<HotBatch> batches, long maxBytes, Consumer<ColumnBatch> result) {
         long rowCount = batches.stream().mapToLong(HotBatch::rowCount).sum();
-        return run((fieldId, into) -> into.addAll(fieldId, batches), rowCount, maxBytes, result);
+        return run(
+                (fieldId, into) -> into.addAll(fieldId, batches),
+                rowCount,
+                maxBytes,
+                groups -> result.accept(groups.lend()));
     }
 
-    /** The same for batches that hold these columns in this order, whatever their field IDs. */
+    /** The same for batches that hold these columns in this order, whatever their field IDs. The result may keep its batches. */
     public boolean run(List<Column> columns, List<ColumnBatch> batches, long maxBytes, Consumer<ColumnBatch> result) {
         List<Integer> fieldIds = columns.stream().map(Column::fieldId).toList();
         return run(
@@ -92,11 +102,11 @@ public final class SortedRollup {
                         batch -> into.add(batch.column(fieldIds.indexOf(fieldId)), 0, batch.rowCount())),
                 batches.stream().mapToLong(ColumnBatch::rowCount).sum(),
                 maxBytes,
-                result);
+                groups -> result.accept(groups.build()));
     }
 
     private boolean run(
-            Columns.Loader<RuntimeException> source, long rowCount, long maxBytes, Consumer<ColumnBatch> result) {
+            Columns.Loader<RuntimeException> source, long rowCount, long maxBytes, Consumer<BatchBuilder> result) {
         if (rowCount > MAX_ROWS || sizeBytes(rowCount, 0) > maxBytes) {
             return false;
         }
@@ -144,6 +154,7 @@ public final class SortedRollup {
         private final Values measured = new Values(true);
         private final RadixGroups groups = new RadixGroups();
         private final Measures measures = new Measures(rollup.measures());
+        private final BatchBuilder batch = new BatchBuilder(resultColumns);
         private long mostRows;
         private long mostGroups;
 
@@ -193,16 +204,22 @@ public final class SortedRollup {
             return !measures.mayHaveOverflowed();
         }
 
-        void write(Consumer<ColumnBatch> result) {
-            BatchBuilder batch = new BatchBuilder(resultColumns);
+        void write(Consumer<BatchBuilder> result) {
             for (int from = 0; from < groups.count(); from += Measures.MAX_TAKEN) {
                 int to = Math.min(groups.count(), from + Measures.MAX_TAKEN);
-                int[] samples = groups.samples(from, to);
                 for (int key = 0; key < keys.size(); key++) {
-                    keys.get(key).copyTo(batch.column(key), samples, samples.length);
+                    writeKey(keys.get(key), from, to, batch.column(key));
                 }
                 measures.take(from, to, batch, keys.size());
-                result.accept(batch.build());
+                result.accept(batch);
+            }
+        }
+
+        private void writeKey(Values key, int from, int to, ColumnBuilder out) {
+            if (key.hasNulls || !Values.isWhole(key.type)) {
+                key.copyTo(out, Arrays.copyOfRange(groups.samples(), from, to), to - from);
+            } else {
+                out.addWords(key.words, groups.samples(), from, to);
             }
         }
     }

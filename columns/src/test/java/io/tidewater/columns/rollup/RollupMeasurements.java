@@ -50,7 +50,10 @@ public final class RollupMeasurements {
         List<HotBatch> late = readings(85_000, 14 * 1_440, 25);
         List<HotBatch> partials = new ArrayList<>();
         for (int step = 0; step < 10; step++) {
-            sortedBuild.run(readings(10_000 + step, 2_000, 25), Long.MAX_VALUE, batch -> partials.add(whole(batch)));
+            sortedBuild.run(
+                    readings(10_000 + step, 2_000, 25),
+                    Long.MAX_VALUE,
+                    batch -> partials.add(whole(ColumnBatch.of(batch.asArray().clone()))));
         }
         for (int round = 0; round < 2; round++) {
             print("few groups, hashed", few, hashed);

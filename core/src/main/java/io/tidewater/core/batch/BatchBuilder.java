@@ -5,9 +5,11 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class BatchBuilder {
     private int schemaVersion;
 
     private long capacityBytes;
+    private byte[] lent = new byte[0];
 
     public BatchBuilder(List<Column> columns) {
         this(columns, Long.MAX_VALUE, _ -> {});
@@ -103,7 +106,12 @@ public final class BatchBuilder {
 
     /** Makes a batch with every column, in order, and starts afresh. A column that was left short ends in nulls. */
     public ColumnBatch build() {
-        return build(false);
+        return build(false, false);
+    }
+
+    /** Like {@link #build}, but the batch's memory is used again by the next call. */
+    public ColumnBatch lend() {
+        return build(false, true);
     }
 
     /**
@@ -111,10 +119,10 @@ public final class BatchBuilder {
      * column is added to the table, so a retry still matches its original.
      */
     public ColumnBatch buildForWrite() {
-        return build(true);
+        return build(true, false);
     }
 
-    private ColumnBatch build(boolean omitNullColumns) {
+    private ColumnBatch build(boolean omitNullColumns, boolean isLent) {
         int rows = rowCount();
         List<ColumnBuilder> kept = new ArrayList<>(columns.size());
         for (ColumnBuilder column : columns) {
@@ -128,7 +136,8 @@ public final class BatchBuilder {
         kept.forEach(column -> column.addNulls(rows - column.rowCount()));
         long sizeBytes = sizeBytes(kept) + trailerBytes();
         heap.accept(capacityBytes + sizeBytes);
-        byte[] out = new byte[Math.toIntExact(sizeBytes)];
+        int size = Math.toIntExact(sizeBytes);
+        byte[] out = isLent ? clearLent(size) : new byte[size];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
         header.put((byte) ColumnBatch.VERSION)
                 .put((byte) ColumnBatch.NO_STAMP)
@@ -147,11 +156,17 @@ public final class BatchBuilder {
             offset += (int) column.bodyBytes();
         }
         truncate(0);
-        ColumnBatch batch = ColumnBatch.of(out);
+        ColumnBatch batch = isLent ? new ColumnBatch(MemorySegment.ofArray(out).asSlice(0, size)) : ColumnBatch.of(out);
         if (schemaVersion != 0) {
             batch.setVersion(schemaVersion);
         }
         return batch;
+    }
+
+    private byte[] clearLent(int size) {
+        lent = lent.length < size ? new byte[size] : lent;
+        Arrays.fill(lent, 0, size, (byte) 0);
+        return lent;
     }
 
     private int trailerBytes() {

@@ -160,6 +160,22 @@ public final class ColumnBuilder {
         rows += count - 1;
     }
 
+    /** Adds {@code words[picked[index]]} for each index in {@code [from, to)}. The column has 4 or 8 bytes, and they fit it. */
+    public void addWords(long[] words, int[] picked, int from, int to) {
+        int offset = claim((long) (to - from) * widthBytes);
+        rows += to - from - 1;
+        byte[] out = values;
+        if (widthBytes == Integer.BYTES) {
+            for (int index = from; index < to; index++) {
+                INT.set(out, offset + Integer.BYTES * (index - from), Math.toIntExact(words[picked[index]]));
+            }
+        } else {
+            for (int index = from; index < to; index++) {
+                LONG.set(out, offset + Long.BYTES * (index - from), words[picked[index]]);
+            }
+        }
+    }
+
     /** Copies rows from a column of this type, or of one that widens to it. */
     public void addRows(ColumnVector source, int fromRow, int toRow) {
         if (widthBytes > 0 && source.type().equals(column.type())) {

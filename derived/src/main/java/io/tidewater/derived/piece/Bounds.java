@@ -8,7 +8,6 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.spi.node.Codecs;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -48,9 +47,9 @@ public final class Bounds {
         return kind == ColumnType.Kind.INTEGER || kind == ColumnType.Kind.DATE ? column.intAt(row) : column.longAt(row);
     }
 
-    static Bounds of(ColumnBatch block) {
+    /** @param scratch is overwritten */
+    static Bounds of(ColumnBatch block, Values scratch) {
         long[] entries = new long[STRIDE * block.columnCount()];
-        long[] values = new long[block.rowCount()];
         int length = 0;
         for (int index = 0; index < block.columnCount(); index++) {
             ColumnVector column = block.column(index);
@@ -59,8 +58,9 @@ public final class Bounds {
             }
             long low = Long.MAX_VALUE;
             long high = Long.MIN_VALUE;
-            read(column, values);
-            for (int from = 0; from < values.length; from++) {
+            scratch.reset(column.type()).add(column, 0, block.rowCount());
+            long[] values = scratch.words;
+            for (int from = 0; from < scratch.size; from++) {
                 for (int to = column.nextNull(from); from < to; from++) {
                     low = Math.min(low, values[from]);
                     high = Math.max(high, values[from]);
@@ -73,19 +73,6 @@ public final class Bounds {
             length += STRIDE;
         }
         return new Bounds(Arrays.copyOf(entries, length));
-    }
-
-    /** One copy is several times faster than a checked read of each value. */
-    private static void read(ColumnVector column, long[] values) {
-        if (column.type().widthBytes() == Long.BYTES) {
-            MemorySegment.copy(column.bytes(), ColumnBatch.LONG, column.valuesOffset(), values, 0, values.length);
-            return;
-        }
-        int[] narrow = new int[values.length];
-        MemorySegment.copy(column.bytes(), ColumnBatch.INT, column.valuesOffset(), narrow, 0, narrow.length);
-        for (int row = 0; row < narrow.length; row++) {
-            values[row] = narrow[row];
-        }
     }
 
     /** The bounds of both sets of rows, which have the same columns. */

@@ -1,5 +1,6 @@
 package io.tidewater.derived.piece;
 
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -54,6 +56,7 @@ public final class PieceWriter implements AutoCloseable {
     private final Supplier<Path> scratch;
     private final @Nullable Slabs slabs;
     private final BatchBuilder block;
+    private final Values bounded = new Values(false);
     private final List<Piece.Block> blocks = new ArrayList<>();
     private final Map<String, Piece.Section> sections = new LinkedHashMap<>();
     private final List<ColumnBatch> inMemory = new ArrayList<>();
@@ -195,8 +198,8 @@ public final class PieceWriter implements AutoCloseable {
 
     private void writeBlock(ColumnBatch rows) {
         int[] checksums = new int[columns.size() + 1];
-        blocks.add(
-                new Piece.Block(sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
+        blocks.add(new Piece.Block(
+                sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows, bounded), checksums));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
         sizeBytes += padded(rows);
         ColumnBatch kept = output == null ? keep(rows) : null;
@@ -223,8 +226,16 @@ public final class PieceWriter implements AutoCloseable {
         if (sizeBytes <= MAX_HEAP_BYTES) {
             return ColumnBatch.of(rows.bytes().toArray(ValueLayout.JAVA_BYTE));
         }
+        if (taken.isEmpty()) {
+            // The first blocks move too, or a long chain of large pieces would fill the old generation with theirs.
+            inMemory.replaceAll(earlier -> Objects.requireNonNullElse(keepIn(slabs, earlier), earlier));
+        }
+        return keepIn(slabs, rows);
+    }
+
+    private @Nullable ColumnBatch keepIn(Slabs free, ColumnBatch rows) {
         if (slabBytesUsed + rows.sizeBytes() > Slabs.SLAB_BYTES) {
-            Slabs.Slab slab = slabs.take();
+            Slabs.Slab slab = free.take();
             if (slab == null) {
                 return null;
             }

@@ -24,6 +24,11 @@ sealed interface Clause {
         /** Whether these words end with it. */
         boolean ends(List<String> words);
 
+        /** Letters that stand in a row in some word of every match. */
+        default String requiredText() {
+            return "";
+        }
+
         default int wordCount() {
             return 1;
         }
@@ -49,6 +54,11 @@ sealed interface Clause {
         }
 
         @Override
+        public String requiredText() {
+            return wanted.getLast();
+        }
+
+        @Override
         public int wordCount() {
             return wanted.size();
         }
@@ -71,6 +81,11 @@ sealed interface Clause {
         @Override
         public boolean ends(List<String> words) {
             return words.getLast().startsWith(start);
+        }
+
+        @Override
+        public String requiredText() {
+            return start;
         }
     }
 

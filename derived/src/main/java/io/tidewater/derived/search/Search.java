@@ -2,8 +2,11 @@ package io.tidewater.derived.search;
 
 import io.tidewater.spi.table.Stemming;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.lucene.search.Query;
 
@@ -14,6 +17,9 @@ final class Search {
 
     private static final double LENGTH_WEIGHT = 0.75;
     private static final double TYPICAL_WORDS = 100;
+
+    private static final int MAX_SIFTED_BYTES = 64 << 10;
+    private static final int MAX_SIFTED_LEAVES = 16;
 
     private final Stemming stemming;
     private final Clause clause;
@@ -46,7 +52,26 @@ final class Search {
     }
 
     boolean matches(MemorySegment text) {
-        return matches(tally(text));
+        return lacksEveryLeaf(text) ? clause.matches(_ -> false) : matches(tally(text));
+    }
+
+    /** Most texts do, and looking for a string is many times quicker than going through words. False if it cannot tell. */
+    private boolean lacksEveryLeaf(MemorySegment text) {
+        if (stemming != Stemming.NONE || text.byteSize() > MAX_SIFTED_BYTES || leaves.size() > MAX_SIFTED_LEAVES) {
+            return false;
+        }
+        String small = new String(text.toArray(ValueLayout.JAVA_BYTE), StandardCharsets.UTF_8);
+        // Only in ASCII is a word's folded form just its small letters.
+        if (small.length() != text.byteSize()) {
+            return false;
+        }
+        small = small.toLowerCase(Locale.ROOT);
+        for (Clause.Leaf leaf : leaves) {
+            if (small.contains(leaf.requiredText())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean matches(Tally tally) {

@@ -4,13 +4,13 @@ import io.tidewater.columns.filter.KeyIndex;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
-import io.tidewater.core.schema.ColumnType;
-import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ final class HotKeys {
         if (time == null || filter.leastOf(time) < Long.MIN_VALUE / 2) {
             return null;
         }
-        return new KeyIndex.Since(time, filter.leastOf(time) - (time.type().equals(ColumnType.DATE) ? 1 : SLACK_MICROS));
+        return new KeyIndex.Since(
+                time, filter.leastOf(time) - (time.type().equals(ColumnType.DATE) ? 1 : SLACK_MICROS));
     }
 
     private final class Table {
@@ -110,7 +111,8 @@ final class HotKeys {
         /** The limit can only rise, since rows below it are missing. */
         private void endPeriod() {
             if (nextSince != null
-                    && (since == null || (since.time().equals(nextSince.time()) && since.least() < nextSince.least()))) {
+                    && (since == null
+                            || (since.time().equals(nextSince.time()) && since.least() < nextSince.least()))) {
                 since = nextSince;
             }
             isNewPeriod = true;

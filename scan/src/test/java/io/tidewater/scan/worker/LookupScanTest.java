@@ -19,10 +19,10 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,7 +143,7 @@ class LookupScanTest extends ScanFixture {
             List<ColumnFilter> filters = List.of(
                     new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of()),
                     new ColumnFilter(TIME.fieldId(), since, null, List.of()));
-            RowFilter filter = new RowFilter(COLUMNS, filters, COLUMNS, _ -> {});
+            RowFilter filter = new RowFilter(SCHEMA.columns(), filters, COLUMNS, _ -> {});
             PositionRanges wanted = PositionRanges.upTo(table.cut().positions());
             return table.rowsIn(keys.candidates(1, KEY, filter, wanted, () -> {})).stream()
                     .mapToLong(HotBatch::rowCount)
