@@ -40,6 +40,13 @@ final class KeyCommand {
         private List<String> write = new ArrayList<>();
 
         @Option(
+                names = "--delete",
+                paramLabel = "TABLES",
+                split = ",",
+                description = "It may read and delete their rows.")
+        private List<String> delete = new ArrayList<>();
+
+        @Option(
                 names = "--admin",
                 paramLabel = "TABLES",
                 split = ",",
@@ -66,6 +73,9 @@ final class KeyCommand {
             ObjectNode request = Api.object().put("principal", principal);
             read.forEach(request.putArray("read")::add);
             write.forEach(request.putArray("write")::add);
+            if (!delete.isEmpty()) {
+                delete.forEach(request.putArray("delete")::add);
+            }
             admin.forEach(request.putArray("admin")::add);
             if (queriesPerSecond != null) {
                 request.put("queries_per_second", queriesPerSecond);
@@ -83,7 +93,15 @@ final class KeyCommand {
     @Command(name = "list", description = "Show each key's ID, principal, rights and limits.")
     static final class Listing extends Subcommand {
         private static final List<String> COLUMNS = List.of(
-                "id", "principal", "read", "write", "admin", "created_at", "queries_per_second", "concurrent_queries");
+                "id",
+                "principal",
+                "read",
+                "write",
+                "admin",
+                "created_at",
+                "queries_per_second",
+                "concurrent_queries",
+                "delete");
 
         @Mixin
         private ClusterOptions cluster;

@@ -109,9 +109,12 @@ public final class Stages implements Cuts {
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
         try {
             return chooseAdmitted(tableId, admit(after, tableId), admit(at, tableId), staleOk, deadline)
-                    .thenApply(chosen -> {
+                    .thenCompose(chosen -> {
                         check().requireSchemas(at, tableId);
-                        return chosen;
+                        int version =
+                                Math.max(chosen.cut().schemaVersion(), CountedDeletions.versionIn(after, tableId));
+                        return tables.withSchema(tableId, version, deadline)
+                                .thenApply(table -> CountedDeletions.asAskedFor(chosen, table.definition(), after, at));
                     });
         } catch (TidewaterException e) {
             return CompletableFuture.failedFuture(e);
@@ -203,9 +206,9 @@ public final class Stages implements Cuts {
 
     @Override
     public CompletableFuture<Cut> watermarkBeyond(
-            long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline) {
+            long tableId, String stage, @Nullable Cut start, Deadline wait, Deadline deadline) {
         CompletableFuture<Cut> beyond = new CompletableFuture<>();
-        lookBeyond(tableId, stage, positions, wait, deadline, beyond);
+        lookBeyond(tableId, stage, start, wait, deadline, beyond);
         return beyond;
     }
 
@@ -213,7 +216,7 @@ public final class Stages implements Cuts {
     private void lookBeyond(
             long tableId,
             String stage,
-            long @Nullable [] positions,
+            @Nullable Cut start,
             Deadline wait,
             Deadline deadline,
             CompletableFuture<Cut> beyond) {
@@ -224,7 +227,9 @@ public final class Stages implements Cuts {
                                             seen.toWatermarks().stages().get(stage))
                                     .token();
                             Cut cut = token == null ? null : token.cuts().getFirst();
-                            if (cut != null && (wait.hasPassed() || hasRowsBeyond(cut, positions))) {
+                            if (cut != null
+                                    && (wait.hasPassed()
+                                            || isBeyond(seen.table().definition(), cut, start))) {
                                 beyond.complete(cut);
                                 return CompletableFuture.<Void>completedFuture(null);
                             }
@@ -240,13 +245,20 @@ public final class Stages implements Cuts {
                         executor)
                 .thenRun(() -> {
                     if (!beyond.isDone()) {
-                        lookBeyond(tableId, stage, positions, wait, deadline, beyond);
+                        lookBeyond(tableId, stage, start, wait, deadline, beyond);
                     }
                 })
                 .exceptionally(failure -> {
                     beyond.completeExceptionally(failure);
                     return null;
                 });
+    }
+
+    private static boolean isBeyond(TableDefinition table, Cut cut, @Nullable Cut start) {
+        return hasRowsBeyond(cut, start == null ? null : start.positions())
+                || (start != null
+                        && table.deletionsAt(cut).size()
+                                > table.deletionsAt(start).size());
     }
 
     private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
@@ -273,6 +285,7 @@ public final class Stages implements Cuts {
     }
 
     /** Completes once the stage has passed every position in the tokens. It depends on their partitions alone. */
+    @Override
     public CompletableFuture<Void> await(List<Token> tokens, String stageName, Access access, Deadline deadline) {
         CompletableFuture<Void> all = new CompletableFuture<>();
         CompletableFuture<?>[] each = TokenMarks.tablesOf(tokens).stream()

@@ -89,8 +89,13 @@ class SqlRefusalsTest {
 
     private record LatestCuts(TableModel table) implements Cuts {
         @Override
+        public CompletableFuture<Void> await(List<Token> tokens, String stageName, Access access, Deadline deadline) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public CompletableFuture<Cut> watermarkBeyond(
-                long tableId, String stage, long[] positions, Deadline wait, Deadline deadline) {
+                long tableId, String stage, Cut start, Deadline wait, Deadline deadline) {
             throw new UnsupportedOperationException();
         }
 
@@ -165,7 +170,7 @@ class SqlRefusalsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '#', commentCharacter = '@', quoteCharacter = '`', textBlock = """
             UPDATE readings SET wh = 0                                             # only ever appended
-            DELETE FROM readings                                                   # only ever appended
+            TRUNCATE readings                                                      # only ever appended
             SELECT 1; SELECT 2                                                     # exactly one statement
             SELECT $1                                                              # 0 values were given
             SELECT lenght(note) FROM readings                                      # Did you mean "length"?

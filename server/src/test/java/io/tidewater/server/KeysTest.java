@@ -86,6 +86,21 @@ class KeysTest {
     }
 
     @Test
+    void deleteNeedsARightOfItsOwnAndReadsOnlyWhatTheKeyMay() {
+        createTables("pruned", "secret");
+        sql(ADMIN, "INSERT INTO pruned VALUES (1)").ok();
+        String pruner = key("pruner", "delete", "pruned");
+
+        for (String right : List.of("read", "write")) {
+            expect(false, sql(key("other", right, "pruned"), "DELETE FROM pruned"));
+        }
+        expect(false, sql(pruner, "INSERT INTO pruned VALUES (2)"));
+        expect(false, sql(pruner, "DELETE FROM secret"));
+        expect(false, sql(pruner, "DELETE FROM pruned WHERE id IN (FROM secret)"));
+        assertThat(sql(pruner, "DELETE FROM pruned").ok().get("rows").asInt()).isOne();
+    }
+
+    @Test
     void aPrincipalsProducersAreItsOwnAndOutliveItsKeys() {
         createTables("shared");
         String first = key("alice", "write", "shared");

@@ -217,7 +217,7 @@ class PostgresJdbcTest extends PostgresFixture {
                         "SELECT nothing(1)", "42883",
                         "SELECT 'x'::INTEGER", "22P02",
                         "CREATE TABLE known (n INTEGER)", "42P07",
-                        "DELETE FROM known", "0A000",
+                        "TRUNCATE known", "0A000",
                         "COPY known TO '/rows.csv'", "0A000",
                         "DECLARE c CURSOR WITH HOLD FOR INSERT INTO known VALUES (1)", "42601",
                         "FETCH 1 FROM nothing", "34000",

@@ -78,7 +78,8 @@ final class KeyedReads {
             return;
         }
         Set<Reading> now = winners(promises, cut.positions());
-        LiveScans scans = new LiveScans((request, _) -> serve(request, scanned), null, List.of(TABLE));
+        LiveScans scans =
+                new LiveScans((request, _) -> serve(request, scanned), null, List.of(new LiveScans.Start(TABLE, 0)));
         for (PositionRanges only : Arrays.asList(null, PositionRanges.between(since, cut.positions()))) {
             Set<Reading> before = only == null ? Set.of() : winners(promises, since);
             for (List<Object> feeders : List.of(List.<Object>of(), List.<Object>of(1L))) {

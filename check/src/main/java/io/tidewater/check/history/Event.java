@@ -283,6 +283,9 @@ public sealed interface Event {
     /** A write of {@link Reading#ofBatch}, which is repeated until it is replicated. {@code position} is its last row's. */
     record KeyedWrite(Call call, String table, int batch, int partition, long position) implements Exchange {}
 
+    /** A DELETE of one feeder's rows. No write is in doubt meanwhile, and if it is left in doubt itself, the table is used no more. */
+    record KeyedDelete(Call call, String table, int feeder, long rows) implements Exchange {}
+
     /**
      * A read of that table. Every write that its cut can have was acknowledged before it.
      *
@@ -300,6 +303,8 @@ public sealed interface Event {
             long @Nullable [] since,
             long @Nullable [] at,
             long @Nullable [] cut,
+            int deletesBeforeSince,
+            int deletesBeforeCut,
             boolean acrossRestore,
             int lines,
             long hash)

@@ -7,8 +7,8 @@ import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Call;
-import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Definition;
+import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.KeyedRead.Form;
 import io.tidewater.check.history.Event.KeyedWrite;
@@ -17,6 +17,7 @@ import io.tidewater.check.history.Reading;
 import io.tidewater.core.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,26 +25,39 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes versions of the same keys to all partitions of a table with a primary key. It reads the table, its view, its search and
+ * Writes versions of the same keys to all partitions of a table with a primary key, and deletes some. It reads the table, its view, its search and
  * their changes, at fresh cuts and at random earlier ones. After a restore it reads some old cuts, and goes on with a new table.
  */
 final class Corrector {
     private static final int BATCHES_PER_TABLE = 400;
     private static final int READS_PER_STEP = 3;
+
+    /** It may have to outwait the lease of a node that is cut off. */
+    private static final long DELETE_MILLIS = 15_000;
+
     private static final int READS_AFTER_RESTORE = 12;
     private static final int DURABLE_ONE_IN = 16;
+    private static final int BATCHES_PER_DELETE = 6;
 
     /** It makes a search of an older table too large to be resolved in Java. */
     private static final String PADDING = " pad".repeat(250);
+
+    /** @param deletes how many had returned when it was given */
+    private record Cut(String token, long[] positions, int deletes) {}
 
     private final Session session;
     private final SplittableRandom random;
     private final List<Sql> interfaces;
     private final List<Cut> cuts = new ArrayList<>();
     private @Nullable String table;
+
+    /** The node that took the last write. */
+    private String writtenOn = "";
+
     private int tables;
     private int era;
     private int batches;
+    private int deletes;
     private int readsAfterRestore;
 
     Corrector(Session session, SplittableRandom random) {
@@ -61,14 +75,40 @@ final class Corrector {
         boolean isRestored = session.history.era() != era;
         // While a write is in doubt, only the cuts from before it have known rows.
         boolean isSettled = !isRestored && write(name);
+        if (isSettled && batches % BATCHES_PER_DELETE == 0 && !delete(name)) {
+            abandon(name);
+            return;
+        }
         for (int read = 0; read < READS_PER_STEP && (isSettled || !cuts.isEmpty()); read++) {
             read(name, isSettled && (read == 0 || cuts.isEmpty()) ? null : Session.any(cuts, random));
         }
         if (batches == BATCHES_PER_TABLE
                 || (isRestored && (cuts.isEmpty() || readsAfterRestore >= READS_AFTER_RESTORE))) {
-            session.abandoned.add(name);
-            table = null;
+            abandon(name);
         }
+    }
+
+    private void abandon(String name) {
+        session.abandoned.add(name);
+        table = null;
+    }
+
+    /** Returns whether its outcome is known. */
+    private boolean delete(String name) {
+        int feeder = random.nextInt(Reading.FEEDERS);
+        Map<String, ?> arguments = Map.of("sql", "DELETE FROM %s WHERE feeder = %d".formatted(name, feeder));
+        Call call = session.history
+                .record(era, () -> {
+                    Reply reply = session.http.post(writtenOn, "/v1/sql", arguments, DELETE_MILLIS);
+                    return new KeyedDelete(
+                            reply.call(),
+                            name,
+                            feeder,
+                            reply.body().path("rows").asLong());
+                })
+                .call();
+        deletes += call.succeeded() ? 1 : 0;
+        return call.succeeded() || call.addedNothing();
     }
 
     private void create(String name) {
@@ -88,6 +128,7 @@ final class Corrector {
         table = name;
         era = session.history.era();
         batches = 0;
+        deletes = 0;
         readsAfterRestore = 0;
         cuts.clear();
     }
@@ -107,9 +148,9 @@ final class Corrector {
                                 row.wh(),
                                 (row.leaks() ? "leak" : "fine") + PADDING))
                 .collect(Collectors.joining("\n", "meter,slot,version,feeder,wh,note\n", "\n"));
+        writtenOn = session.anyNode(random);
         KeyedWrite write = session.history.record(era, () -> {
-            Reply reply = session.http.post(
-                    session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
+            Reply reply = session.http.post(writtenOn, path, "text/csv", csv, Sql.TIMEOUT_MILLIS + Http.SLACK_MILLIS);
             return new KeyedWrite(
                     reply.call(),
                     name,
@@ -138,7 +179,7 @@ final class Corrector {
     }
 
     private void keep(String token) {
-        cuts.add(new Cut(era, token, Token.parse(token).cuts().getFirst().positions()));
+        cuts.add(new Cut(token, Token.parse(token).cuts().getFirst().positions(), deletes));
     }
 
     private void read(String name, @Nullable Cut at) {
@@ -171,6 +212,8 @@ final class Corrector {
                     since == null ? null : since.positions(),
                     at == null ? null : at.positions(),
                     answer.positions(),
+                    since == null ? 0 : since.deletes(),
+                    at == null ? deletes : at.deletes(),
                     now != era,
                     lines.size(),
                     Reading.hashOf(lines)));
@@ -184,8 +227,9 @@ final class Corrector {
     }
 
     private static boolean isWithin(Cut cut, Cut other) {
-        return IntStream.range(0, cut.positions().length)
-                .allMatch(partition -> cut.positions()[partition] <= other.positions()[partition]);
+        return cut.deletes() <= other.deletes()
+                && IntStream.range(0, cut.positions().length)
+                        .allMatch(partition -> cut.positions()[partition] <= other.positions()[partition]);
     }
 
     private static String sqlOf(Form form, String name, int subject, String sign) {

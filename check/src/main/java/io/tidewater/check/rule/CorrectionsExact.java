@@ -1,9 +1,11 @@
 package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.KeyedWrite;
 import io.tidewater.check.history.Reading;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,12 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A table with a primary key, its view and its search show each key's highest version at the cut. Its changes are the difference
+ * A table with a primary key, its view and its search show each key's highest version at the cut, unless that was deleted. Its changes are the difference
  * between two cuts.
  */
 final class CorrectionsExact implements Rule {
@@ -29,6 +32,9 @@ final class CorrectionsExact implements Rule {
 
     private final Map<String, Set<Row>> tables = new HashMap<>();
 
+    /** By table, the rows that each DELETE found. */
+    private final Map<String, List<List<Reading>>> deletes = new HashMap<>();
+
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {
         switch (entry.event()) {
@@ -37,6 +43,18 @@ final class CorrectionsExact implements Rule {
                 long position = write.position();
                 for (Reading reading : Reading.ofBatch(write.batch()).reversed()) {
                     rowsOf(write.table()).add(new Row(reading, write.partition(), position--));
+                }
+            }
+            case KeyedDelete delete
+            when delete.call().succeeded() -> {
+                List<List<Reading>> earlier = deletesOf(delete.table());
+                earlier.add(live(delete.table(), List.copyOf(rowsOf(delete.table())), earlier.size()).stream()
+                        .map(Row::reading)
+                        .filter(reading -> reading.feeder() == delete.feeder())
+                        .toList());
+                if (earlier.getLast().size() != delete.rows()) {
+                    violations.add("A DELETE of %d rows counts %d"
+                            .formatted(earlier.getLast().size(), delete.rows()));
                 }
             }
             case KeyedRead read
@@ -56,14 +74,33 @@ final class CorrectionsExact implements Rule {
                 : !within(written, read.at()).equals(within(written, cut))) {
             violations.add("The answer is at another cut than was asked for");
         }
-        Set<Row> now = winners(within(written, cut));
-        Set<Row> before = read.since() == null ? Set.of() : winners(within(written, read.since()));
+        Set<Row> now = live(read.table(), within(written, cut), read.deletesBeforeCut());
+        Set<Row> before = read.since() == null
+                ? Set.of()
+                : live(read.table(), within(written, read.since()), read.deletesBeforeSince());
         List<List<Long>> owed = Stream.concat(linesOf(read, now, before, 1), linesOf(read, before, now, -1))
                 .toList();
         if (owed.size() != read.lines() || Reading.hashOf(owed) != read.hash()) {
             violations.add("By %s, its %d lines are not the %d that the winners give"
                     .formatted(read.form(), read.lines(), owed.size()));
         }
+    }
+
+    private List<List<Reading>> deletesOf(String table) {
+        return deletes.computeIfAbsent(table, _ -> new ArrayList<>());
+    }
+
+    private Set<Row> live(String table, List<Row> rows, int deleteCount) {
+        Function<Reading, List<Integer>> version =
+                reading -> List.of(reading.meter(), reading.slot(), reading.version());
+        Set<List<Integer>> deleted = deletesOf(table).stream()
+                .limit(deleteCount)
+                .flatMap(List::stream)
+                .map(version)
+                .collect(Collectors.toSet());
+        return winners(rows).stream()
+                .filter(row -> !deleted.contains(version.apply(row.reading)))
+                .collect(Collectors.toSet());
     }
 
     private static List<Row> within(Set<Row> rows, long[] cut) {

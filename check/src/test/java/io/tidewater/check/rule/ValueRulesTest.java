@@ -71,6 +71,15 @@ class ValueRulesTest {
                         rule,
                         "changes that take nothing back",
                         story -> resent(story, once, twice, winners, List.of())),
+                catches(
+                        rule,
+                        "a DELETE that miscounts",
+                        story -> resent(story, null, twice, winners, List.of())
+                                .add(new Event.KeyedDelete(
+                                        story.call(null),
+                                        "t",
+                                        winners.getFirst().feeder(),
+                                        0))),
                 catches(rule, "an old cut", story -> resent(story, null, once, winners, List.of())));
     }
 
@@ -91,6 +100,8 @@ class ValueRulesTest {
                 since,
                 null,
                 cut,
+                0,
+                0,
                 false,
                 lines.size(),
                 Reading.hashOf(lines)));

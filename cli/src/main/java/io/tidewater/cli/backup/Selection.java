@@ -70,6 +70,7 @@ record Selection(ClusterRecord record, List<TableImages.Image> images) {
                 0,
                 false,
                 table.dropped(),
-                table.primaryKey());
+                table.primaryKey(),
+                table.deletions());
     }
 }

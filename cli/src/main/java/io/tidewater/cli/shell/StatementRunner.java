@@ -74,8 +74,9 @@ public final class StatementRunner {
         String count = rows + (rows == 1 ? " row" : " rows");
         String time = " (" + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms)";
         if (answer.has("token")) {
-            out.println("Wrote %s, %s%s. Token: %s"
+            out.println("%s %s, %s%s. Token: %s"
                     .formatted(
+                            answer.path("command").asText().equals("DELETE") ? "Deleted" : "Wrote",
                             count,
                             answer.path("level").asText(),
                             time,

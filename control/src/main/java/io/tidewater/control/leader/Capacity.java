@@ -82,6 +82,11 @@ final class Capacity {
                         .flatMap(schema -> schema.columns().stream())
                         .mapToLong(column -> 24 + column.name().length())
                         .sum()
+                + table.deletions().stream()
+                        .mapToLong(deletion -> 128
+                                + 16L * table.partitionCount()
+                                + deletion.predicate().length())
+                        .sum()
                 + table.views().stream().mapToLong(view -> view.sql().length()).sum()
                 + table.plainViews().stream()
                         .mapToLong(view -> 256 + view.sql().length())

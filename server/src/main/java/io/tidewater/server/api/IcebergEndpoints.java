@@ -96,7 +96,7 @@ public final class IcebergEndpoints {
         services.cluster()
                 .state()
                 .liveTables()
-                .filter(table -> table.definition().primaryKey() == null)
+                .filter(table -> table.definition().isAppendOnly())
                 .map(table -> table.definition().name())
                 .filter(name -> exchange.access().allows(Access.Right.READ, name))
                 .sorted()
@@ -112,10 +112,10 @@ public final class IcebergEndpoints {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
         TableDefinition table = services.tables().byName(name, deadline).join().definition();
         exchange.access().require(Access.Right.READ, table);
-        if (table.primaryKey() != null) {
+        if (!table.isAppendOnly()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    ("%s has a primary key, and its files also hold the rows that were replaced. Such a table is not yet"
+                    ("%s has a primary key or deleted rows, and its files hold every row that was written. Such a table is not yet"
                                     + " published to Iceberg readers; read it with SQL")
                             .formatted(table.name()));
         }

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Creates, lists and revokes API keys. All three need the admin right on all tables. */
 public final class KeyEndpoints {
@@ -48,18 +49,18 @@ public final class KeyEndpoints {
             throw Arguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
                     + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
         }
-        Arguments arguments = Arguments.ofBody(exchange, "principal", "read", "write", "admin", RATE, CONCURRENCY);
+        Arguments arguments =
+                Arguments.ofBody(exchange, "principal", "read", "write", "delete", "admin", RATE, CONCURRENCY);
         Deadline deadline = arguments.deadline();
         // A name must mean the table that has it now.
         services.cluster().refresh(deadline).join();
         Grants grants = new Grants(
                 tableIds(arguments, "read", deadline),
                 tableIds(arguments, "write", deadline),
+                tableIds(arguments, "delete", deadline),
                 tableIds(arguments, "admin", deadline));
-        if (grants.read().isEmpty()
-                && grants.write().isEmpty()
-                && grants.admin().isEmpty()) {
-            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write or admin");
+        if (Stream.of(Access.Right.values()).map(grants::tablesWith).allMatch(Set::isEmpty)) {
+            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write, delete or admin");
         }
         QueryQuota.Limits limits = new QueryQuota.Limits(limit(arguments, RATE), limit(arguments, CONCURRENCY));
         KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, limits, exchange.access(), deadline);

@@ -124,6 +124,19 @@ public final class SqlEndpoint {
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
+        if (result.command().equals("DELETE")) {
+            String token = result.head().cut().toString();
+            Json.send(
+                    exchange,
+                    200,
+                    Json.object()
+                            .put("command", "DELETE")
+                            .put("level", Level.DURABLE.label())
+                            .put("rows", result.readDeletedRows())
+                            .put("token", token)
+                            .put("cut", token));
+            return;
+        }
         WriteAck write = result.head().write();
         if (write != null) {
             ObjectNode ack = Json.ack(write);

@@ -1,26 +1,35 @@
 package io.tidewater.server.auth;
 
 import io.tidewater.spi.sql.Access.Right;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * The tables on which a key has each right. They go by ID, so a right follows its table through a rename and never
- * passes to a namesake. Admin includes the other two, and write does not include read.
+ * passes to a namesake. Admin includes the others. Delete includes read, since its counts tell of the rows, and write does not.
  */
-public record Grants(Set<Long> read, Set<Long> write, Set<Long> admin) {
+public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long> admin) {
     /** No table has this ID. */
     public static final long ALL_TABLES = 0;
+
+    public Grants {
+        // Keys that 0.4.0 stored do not say.
+        delete = Objects.requireNonNullElse(delete, Set.of());
+    }
 
     public Set<Long> tablesWith(Right right) {
         return switch (right) {
             case READ -> read;
             case WRITE -> write;
+            case DELETE -> delete;
             case ADMIN -> admin;
         };
     }
 
     boolean allow(Right right, long tableId) {
-        return covers(tablesWith(right), tableId) || covers(admin, tableId);
+        return covers(tablesWith(right), tableId)
+                || covers(admin, tableId)
+                || (right == Right.READ && covers(delete, tableId));
     }
 
     private static boolean covers(Set<Long> tables, long tableId) {

@@ -24,7 +24,8 @@ function showWritten({ level, token }, text) {
 
 function show(answer, millis) {
   if (answer.token) {
-    showWritten(answer, `${answer.rows} written in ${duration(millis)}`);
+    const verb = answer.command === "DELETE" ? "deleted" : "written";
+    showWritten(answer, `${answer.rows} ${verb} in ${duration(millis)}`);
     return;
   }
   const { columns, rows } = answer;

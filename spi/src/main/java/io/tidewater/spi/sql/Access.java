@@ -12,6 +12,7 @@ public interface Access {
     enum Right {
         READ,
         WRITE,
+        DELETE,
         ADMIN
     }
 

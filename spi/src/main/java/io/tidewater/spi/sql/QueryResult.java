@@ -2,6 +2,7 @@ package io.tidewater.spi.sql;
 
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A running statement. One thread reads it; any may close it, which cancels it. */
@@ -10,6 +11,11 @@ public interface QueryResult extends AutoCloseable {
 
     /** What kind of statement it is, as PostgreSQL would tag it: SELECT, INSERT, CREATE TABLE and so on. */
     String command();
+
+    /** For a DELETE, whose one row has that count and then its token. */
+    default long readDeletedRows() {
+        return Objects.requireNonNull(next()).column(0).longAt(0);
+    }
 
     /** Blocks for the next rows. Null means that the result is whole; a failure may come at any point. */
     @Nullable

@@ -6,6 +6,7 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.spi.sql.Access;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,14 @@ public interface Cuts {
     }
 
     /**
-     * A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends.
+     * A stage's watermark, as soon as it has rows or a DELETE beyond the start, or else as it stands when the wait ends.
      * A caller that loses interest completes the result, which ends the asking.
      */
     CompletableFuture<Cut> watermarkBeyond(
-            long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
+            long tableId, String stage, @Nullable Cut start, Deadline wait, Deadline deadline);
+
+    /** Completes once the stage has passed every position in the tokens. */
+    CompletableFuture<Void> await(List<Token> tokens, String stageName, Access access, Deadline deadline);
 
     /** The retention floors that a new cut would have. */
     default CompletableFuture<Floors> floors(long tableId, Deadline deadline) {

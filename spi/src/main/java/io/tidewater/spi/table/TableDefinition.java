@@ -1,5 +1,6 @@
 package io.tidewater.spi.table;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param floorCount how many retention floors have been put in force. The catalog has the floors themselves
  * @param floorIsDue whether another may come in force at any moment, so that a read must ask the controller
  * @param dropped if not null, the table has no name and no client can reach it, but it keeps its logs, files and stages
- * @param primaryKey null if rows are only ever added. It never changes
+ * @param primaryKey null if it has none. It never changes
+ * @param deletions oldest first
  */
 public record TableDefinition(
         long id,
@@ -40,7 +42,8 @@ public record TableDefinition(
         long floorCount,
         boolean floorIsDue,
         @Nullable Dropped dropped,
-        @Nullable PrimaryKey primaryKey) {
+        @Nullable PrimaryKey primaryKey,
+        List<Deletion> deletions) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -57,6 +60,7 @@ public record TableDefinition(
 
     public TableDefinition {
         plainViews = Objects.requireNonNullElse(plainViews, List.of());
+        deletions = Objects.requireNonNullElse(deletions, List.of());
     }
 
     public TableDefinition(
@@ -85,10 +89,11 @@ public record TableDefinition(
                 0,
                 false,
                 null,
-                null);
+                null,
+                List.of());
     }
 
-    /** One without a primary key. */
+    /** One without a primary key or deletions. */
     public TableDefinition(
             long id,
             String name,
@@ -119,7 +124,8 @@ public record TableDefinition(
                 floorCount,
                 floorIsDue,
                 dropped,
-                null);
+                null,
+                List.of());
     }
 
     /** The next revision, which null brings back. */
@@ -139,11 +145,32 @@ public record TableDefinition(
                 floorCount,
                 floorIsDue,
                 value,
-                primaryKey);
+                primaryKey,
+                deletions);
     }
 
     /** The next revision, with the same columns. It leaves out the versions below this one. */
     public TableDefinition skipping(int leastVersion) {
+        return withSameColumns(leastVersion, deletions);
+    }
+
+    /** The next revision. The deletion's version must be the next. */
+    public TableDefinition withDeletion(Deletion deletion) {
+        return withSameColumns(
+                deletion.schemaVersion(),
+                Stream.concat(deletions.stream(), Stream.of(deletion)).toList());
+    }
+
+    /** Those that count at the cut, which are always the first ones. */
+    public List<Deletion> deletionsAt(Cut cut) {
+        return deletions.isEmpty()
+                ? deletions
+                : deletions.stream()
+                        .takeWhile(deletion -> deletion.countsAt(cut))
+                        .toList();
+    }
+
+    private TableDefinition withSameColumns(int leastVersion, List<Deletion> deletions) {
         Schema last = schema();
         Schema next = new Schema(Math.max(last.version() + 1, leastVersion), last.columns(), last.lastFieldId());
         return new TableDefinition(
@@ -161,7 +188,8 @@ public record TableDefinition(
                 floorCount,
                 floorIsDue,
                 dropped,
-                primaryKey);
+                primaryKey,
+                deletions);
     }
 
     /** How many columns its rows can have, hidden and dropped ones included. Release 0.4.0 left gaps in field IDs at each restore. */
@@ -188,7 +216,8 @@ public record TableDefinition(
                 floorCount,
                 floorIsDue,
                 dropped,
-                primaryKey);
+                primaryKey,
+                deletions);
     }
 
     public TableDefinition withFloors(long count, boolean isDue) {
@@ -207,13 +236,19 @@ public record TableDefinition(
                 count,
                 isDue,
                 dropped,
-                primaryKey);
+                primaryKey,
+                deletions);
     }
 
     public Optional<PlainView> findPlainView(String viewName) {
         return plainViews.stream()
                 .filter(view -> view.name().equalsIgnoreCase(viewName))
                 .findFirst();
+    }
+
+    /** Whether every stored row is live, but for retention. */
+    public boolean isAppendOnly() {
+        return primaryKey == null && deletions.isEmpty();
     }
 
     public boolean isLive() {

@@ -5,65 +5,120 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a table's stored rows are dead at a cut: those that a row of the same primary key outranks. It is a function of the
- * cut alone. The changes between two cuts are the rows that are live at just one of them.
+ * Which of a table's stored rows are dead at a cut, as far as one read can tell. It is a function of the cut alone:
+ *
+ * <ul>
+ *   <li>A row is dead if another of its primary key outranks it, even a deleted one.
+ *   <li>A {@link Deletion} that counts at the cut marks the rows that were winners at its boundary and meet its predicate. A
+ *       marked row is dead, and so is any other of its key and version.
+ * </ul>
+ *
+ * The changes between two cuts are the rows that are live at just one of them.
  */
 public final class DeadRows {
     /** The input that has the rows as they were written. */
     static final String STORED = "stored_rows";
 
-    /** The input that has, for each partition, the position after which its rows are new. */
-    private static final String STARTS = "start_positions";
-
-    private static final List<Column> START_COLUMNS = List.of(
-            new Column(0, "start_partition", ColumnType.INTEGER, false),
-            new Column(1, "start_position", ColumnType.BIGINT, false));
+    /** The input that has, for each partition, its position at the earlier cut as b0, and at each deletion as b1, b2 and so on. */
+    private static final String BOUNDARIES = "boundaries";
 
     /** No condition moves past a limit, so none can fail on a dead row. This one is more than any table has. */
     private static final String BARRIER = " LIMIT " + (1L << 61);
 
+    private final TableDefinition table;
     private final List<Column> key;
-    private final List<Column> rank;
+    private final List<Column> version;
     private final Cut cut;
     private final @Nullable PositionRanges added;
 
-    /** @param added for changes, the rows that the cut has and the earlier one lacks */
-    DeadRows(TableDefinition table, Cut cut, @Nullable PositionRanges added) {
-        PrimaryKey primaryKey = Objects.requireNonNull(table.primaryKey());
-        this.key = primaryKey.columnsIn(table.schema());
-        this.rank = Stream.concat(
-                        primaryKey.versionIn(table.schema()).stream(), Stream.of(Column.PARTITION, Column.POSITION))
-                .toList();
+    /** Those that count at the cut, and can have marked a wanted row. SQL numbers them from 1. */
+    private final List<Deletion> deletions = new ArrayList<>();
+
+    /** How many of them count at the earlier cut. */
+    private final int earlierDeletions;
+
+    /**
+     * @param added for changes, the rows that the cut has and the earlier one lacks
+     * @param filters no row that fails one is wanted
+     */
+    DeadRows(LiveScans.Start start, Cut cut, @Nullable PositionRanges added, List<ColumnFilter> filters) {
+        this.table = start.table();
+        PrimaryKey primaryKey = table.primaryKey();
+        this.key = primaryKey == null ? List.of() : primaryKey.columnsIn(table.schema());
+        this.version = primaryKey == null
+                ? List.of()
+                : primaryKey.versionIn(table.schema()).stream().toList();
         this.cut = cut;
         this.added = added;
+        List<Deletion> counting = table.deletionsAt(cut);
+        // Without a key, what was deleted before the earlier cut has no bearing on a row that came after it.
+        if (!key.isEmpty() || counting.size() > start.deletions()) {
+            addRelevant(counting.subList(0, start.deletions()), filters);
+        }
+        this.earlierDeletions = deletions.size();
+        addRelevant(counting.subList(start.deletions(), counting.size()), filters);
     }
 
-    /** If not, rows are only ever added, which mirrors, trips, pieces and kept rollups all rely on. */
+    private void addRelevant(List<Deletion> some, List<ColumnFilter> filters) {
+        for (Deletion deletion : some) {
+            if (deletion.lastTime() == Long.MAX_VALUE
+                    || filters.stream()
+                            .noneMatch(filter -> filter.fieldId() == table.timeFieldId()
+                                    && CutExpiry.startsAt(filter, deletion.lastTime() + 1))) {
+                deletions.add(deletion);
+            }
+        }
+    }
+
+    /** If not, rows are only ever added, which mirrors, batched reads, pieces and kept rollups all rely on. */
     public static boolean mayBeIn(TableDefinition table) {
-        return table.primaryKey() != null;
+        return !table.isAppendOnly();
     }
 
+    /** Whether no wanted row can be dead. */
+    boolean areNone() {
+        return key.isEmpty() && deletions.isEmpty();
+    }
+
+    boolean hasDeletions() {
+        return !deletions.isEmpty();
+    }
+
+    /** If not, only an added row can change its key. */
+    boolean hasNewDeletions() {
+        return deletions.size() > earlierDeletions;
+    }
+
+    /** Empty if the table has none. */
     List<Column> key() {
         return key;
     }
 
     /** Of one key's rows, the one that is highest in these wins. */
     List<Column> rank() {
-        return rank;
+        return Stream.concat(version.stream(), Stream.of(Column.PARTITION, Column.POSITION))
+                .toList();
     }
 
     @Nullable
@@ -78,59 +133,111 @@ public final class DeadRows {
                 .toList();
     }
 
-    /** What must be read to give these columns, under names that cannot clash. */
+    /** What must be read to give these columns, under names that cannot clash. A predicate's may have been dropped since. */
     List<Column> storedColumns(List<Column> wanted) {
+        List<Column> tested = deletions.stream()
+                .flatMap(deletion -> deletion.fieldIds().stream())
+                .distinct()
+                .map(fieldId -> Column.lastIn(table.schemas(), fieldId))
+                .flatMap(Optional::stream)
+                .toList();
         Map<Integer, Column> byField = new LinkedHashMap<>();
-        Stream.of(wanted, key, rank)
+        Stream.of(wanted, key, rank(), tested)
                 .flatMap(List::stream)
                 .filter(column -> !column.equals(Column.SIGN))
                 .forEach(column -> byField.putIfAbsent(column.fieldId(), plainlyNamed(column)));
         return List.copyOf(byField.values());
     }
 
-    /** A SELECT of the live rows, or of the changes, from {@link #STORED} and the {@link #inputs}. */
-    String select(List<Column> wanted) {
-        String isLive = isLiveAmong(List.of());
-        if (added == null) {
-            return "SELECT %s FROM %s QUALIFY %s".formatted(items(wanted, "1"), STORED, isLive) + BARRIER;
+    /** A SELECT of the live rows, or of the changes. It has all its inputs but {@link #STORED}. */
+    Statement select(List<Column> wanted) {
+        String wasWritten = "(%s <= b0)".formatted(nameOf(Column.POSITION));
+        String change = "(%s)::INTEGER".formatted(isLive(List.of(), deletions.size()));
+        if (added != null) {
+            change += " - (%s AND %s)::INTEGER".formatted(wasWritten, isLive(List.of(wasWritten), earlierDeletions));
         }
-        String wasWritten = "(%s <= start_position)".formatted(nameOf(Column.POSITION));
-        String wasLive = wasWritten + " AND " + isLiveAmong(List.of(wasWritten));
-        return """
-                SELECT %s FROM (
-                  SELECT *, (%s)::INTEGER - (%s)::INTEGER AS change FROM %s JOIN %s ON %s = start_partition
-                ) WHERE change <> 0""".formatted(items(wanted, "change"), isLive, wasLive, STORED, STARTS, nameOf(Column.PARTITION))
-                + BARRIER;
+        boolean hasBoundaries = added != null || hasDeletions();
+        String rows = hasBoundaries
+                ? "%s JOIN %s ON %s = partition_id".formatted(STORED, BOUNDARIES, nameOf(Column.PARTITION))
+                : STORED;
+        return new Statement(
+                "SELECT %s FROM %s WHERE change <> 0"
+                                .formatted(
+                                        items(wanted),
+                                        with(change, "change", hasDeletions() ? withHiddenBy(rows) : rows))
+                        + BARRIER,
+                List.of(),
+                hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());
     }
 
-    Map<String, Input> inputs() {
-        if (added == null) {
-            return Map.of();
-        }
+    /** Whether a row is the first of those that agree with it in the key and in these expressions, and outlives so many deletions. */
+    private String isLive(List<String> alike, int deletionCount) {
+        String wins = key.isEmpty() ? "true" : "row_number() OVER (%s) = 1".formatted(byRank(alike));
+        return deletionCount == 0 ? wins : wins + " AND hidden_by > " + deletionCount;
+    }
+
+    /**
+     * Adds the number of the first deletion that hides each row, or else one beyond the last. Boundaries only rise, so a row is its
+     * key's winner from the first deletion that saw it up to the first that saw a higher one.
+     */
+    private String withHiddenBy(String stored) {
+        String rows = with(first(number -> "%s <= b%d".formatted(nameOf(Column.POSITION), number)), "seen_by", stored);
+        rows = with(
+                key.isEmpty()
+                        ? Integer.toString(deletions.size() + 1)
+                        : "coalesce(min(seen_by) OVER (%s ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), %d)"
+                                .formatted(byRank(List.of()), deletions.size() + 1),
+                "beaten_by",
+                rows);
+        String markedBy = first(number -> "CASE WHEN seen_by <= %1$d AND %1$d < beaten_by THEN %2$s END"
+                .formatted(number, deletions.get(number - 1).predicate()));
+        return version.isEmpty()
+                ? with(markedBy, "hidden_by", rows)
+                : with(
+                        "min(marked_by) OVER (PARTITION BY %s, %s)".formatted(namesOf(key), namesOf(version)),
+                        "hidden_by",
+                        with(markedBy, "marked_by", rows));
+    }
+
+    /** The number of the first deletion for which the condition holds. */
+    private String first(IntFunction<String> condition) {
+        return IntStream.rangeClosed(1, deletions.size())
+                .mapToObj(number -> "WHEN %s THEN %d".formatted(condition.apply(number), number))
+                .collect(Collectors.joining(" ", "CASE ", " ELSE %d END".formatted(deletions.size() + 1)));
+    }
+
+    private String byRank(List<String> alike) {
+        return "PARTITION BY %s ORDER BY %s"
+                .formatted(
+                        Stream.concat(Stream.of(namesOf(key)), alike.stream()).collect(Collectors.joining(", ")),
+                        rank().stream().map(column -> nameOf(column) + " DESC").collect(Collectors.joining(", ")));
+    }
+
+    private static String with(String value, String name, String rows) {
+        return "(SELECT *, %s AS %s FROM %s)".formatted(value, name, rows);
+    }
+
+    private Input boundaries() {
         long[] starts = cut.positions().clone();
-        for (int range = 0; range < added.size(); range++) {
+        for (int range = 0; added != null && range < added.size(); range++) {
             starts[added.partition(range)] = added.after(range);
         }
-        BatchBuilder rows = new BatchBuilder(START_COLUMNS);
-        for (int partition = 0; partition < starts.length; partition++) {
-            rows.addRow(partition, starts[partition]);
+        List<Column> columns = new ArrayList<>(List.of(new Column(0, "partition_id", ColumnType.INTEGER, false)));
+        IntStream.rangeClosed(0, deletions.size())
+                .forEach(number -> columns.add(new Column(number + 1, "b" + number, ColumnType.BIGINT, false)));
+        BatchBuilder rows = new BatchBuilder(columns);
+        IntStream.range(0, starts.length).forEach(rows.column(0)::addInt);
+        LongStream.of(starts).forEach(rows.column(1)::addLong);
+        for (int index = 0; index < deletions.size(); index++) {
+            deletions.get(index).boundary().forEach(rows.column(index + 2)::addLong);
         }
-        return Map.of(STARTS, new Input.Batches(Results.columnsOf(START_COLUMNS), List.of(rows.build())));
+        return new Input.Batches(Results.columnsOf(columns), List.of(rows.build()));
     }
 
-    /** Whether a row is the first of those that agree with it in the key, and in these expressions. */
-    private String isLiveAmong(List<String> alike) {
-        return "row_number() OVER (PARTITION BY %s ORDER BY %s) = 1"
-                .formatted(
-                        Stream.concat(key.stream().map(DeadRows::nameOf), alike.stream())
-                                .collect(Collectors.joining(", ")),
-                        rank.stream().map(column -> nameOf(column) + " DESC").collect(Collectors.joining(", ")));
-    }
-
-    /** The columns as a select list on stored rows. They get no aliases, since a user's name could hide a stored column's. */
-    static String items(List<Column> wanted, String sign) {
+    /** They get no aliases, since a user's name could hide a stored column's. */
+    private static String items(List<Column> wanted) {
         return wanted.stream()
-                .map(column -> column.equals(Column.SIGN) ? sign : nameOf(column))
+                .map(column -> column.equals(Column.SIGN) ? "change" : nameOf(column))
                 .collect(Collectors.joining(", "));
     }
 
@@ -138,7 +245,11 @@ public final class DeadRows {
         return new Column(column.fieldId(), nameOf(column), column.type(), column.nullable());
     }
 
+    private static String namesOf(List<Column> columns) {
+        return columns.stream().map(DeadRows::nameOf).collect(Collectors.joining(", "));
+    }
+
     private static String nameOf(Column column) {
-        return "f" + column.fieldId();
+        return Deletion.nameOf(column.fieldId());
     }
 }

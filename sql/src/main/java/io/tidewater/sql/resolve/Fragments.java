@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Puts a step before a scan's fragment. */
+/** Gives a scan's fragment other rows than the stored ones. */
 final class Fragments {
     private Fragments() {}
 
@@ -24,6 +24,12 @@ final class Fragments {
                         .formatted(Identifiers.quote(fragment.inputName()), namesOf(columns), rows.sql(), last.sql()),
                 last.parameters(),
                 inputs);
+    }
+
+    static Statement over(Input rows, ScanRequest.Fragment fragment) {
+        Map<String, Input> inputs = new HashMap<>(fragment.statement().inputs());
+        inputs.put(fragment.inputName(), rows);
+        return new Statement(fragment.statement().sql(), fragment.statement().parameters(), inputs);
     }
 
     static String namesOf(List<Column> columns) {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Searches that find no dead row. An index holds every row that was written, so its hits only tell which keys to resolve. */
+/** Searches that find no dead row. An index holds every row that was written, so its hits are only candidates. */
 public final class LiveSearches implements Searches {
     private static final String INPUT = "live_rows";
 
@@ -30,7 +30,7 @@ public final class LiveSearches implements Searches {
 
     @Override
     public BatchStream matches(Searches.Read read, Deadline deadline) {
-        if (LiveScans.isAsStored(read.table(), read.columns())) {
+        if (scans.isAsStored(read.cut(), read.only(), read.columns(), read.filters())) {
             return stored.matches(read, deadline);
         }
         Column text = DeadRows.plainlyNamed(
@@ -53,20 +53,23 @@ public final class LiveSearches implements Searches {
                 read.filters(),
                 new ScanRequest.Fragment(
                         INPUT, summary == null ? hits : Fragments.after(hits, read.columns(), summary)));
+        if (read.table().primaryKey() == null && read.only() == null) {
+            return scans.over(columns -> storedHits(read, columns, deadline), request, deadline);
+        }
         // A new row that is no hit can still replace one that is.
         return scans.scan(request, read.only() == null ? key -> storedHits(read, key, deadline) : null, deadline);
     }
 
     @Override
     public @Nullable ReadRequest<?, ?> batchRequest(Searches.Read read) {
-        return LiveScans.isAsStored(read.table(), read.columns()) ? stored.batchRequest(read) : null;
+        return DeadRows.mayBeIn(read.table()) ? null : stored.batchRequest(read);
     }
 
-    /** An index applies only the filters on columns that it is asked for, so those follow the key's. */
-    private BatchStream storedHits(Searches.Read read, List<Column> key, Deadline deadline) {
+    /** An index applies only the filters on columns that it is asked for, so those follow the wanted ones. */
+    private BatchStream storedHits(Searches.Read read, List<Column> wanted, Deadline deadline) {
         List<ColumnFilter> filters = LiveScans.onStored(read.filters());
         Map<Integer, Column> columns = new LinkedHashMap<>();
-        key.forEach(column -> columns.put(column.fieldId(), column));
+        wanted.forEach(column -> columns.put(column.fieldId(), column));
         read.columns().stream()
                 .filter(column -> filters.stream().anyMatch(filter -> filter.fieldId() == column.fieldId()))
                 .forEach(column -> columns.putIfAbsent(column.fieldId(), column));

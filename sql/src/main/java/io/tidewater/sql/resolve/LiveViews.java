@@ -25,7 +25,7 @@ public final class LiveViews implements Views {
     @Override
     public BatchStream partials(Views.Read read, Deadline deadline) {
         List<Column> columns = read.plan().tableColumns();
-        if (LiveScans.isAsStored(read.table(), columns)) {
+        if (scans.isAsStored(read.cut(), read.only(), columns, read.rowFilters())) {
             return stored.partials(read, deadline);
         }
         ScanRequest.Fragment partials =
@@ -35,6 +35,6 @@ public final class LiveViews implements Views {
 
     @Override
     public @Nullable ReadRequest<?, ?> batchRequest(Views.Read read) {
-        return LiveScans.isAsStored(read.table(), read.plan().tableColumns()) ? stored.batchRequest(read) : null;
+        return DeadRows.mayBeIn(read.table()) ? null : stored.batchRequest(read);
     }
 }

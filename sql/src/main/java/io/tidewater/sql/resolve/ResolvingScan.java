@@ -145,7 +145,7 @@ final class ResolvingScan implements Scans.Result {
         BatchStream rows = open.get();
         List<ColumnBatch> first = new ArrayList<>();
         for (long bytes = 0;
-                bytes <= MAX_BYTES_IN_JAVA;
+                !dead.hasDeletions() && bytes <= MAX_BYTES_IN_JAVA;
                 bytes += first.getLast().sizeBytes()) {
             ColumnBatch batch = rows.next();
             if (batch == null) {
@@ -156,12 +156,13 @@ final class ResolvingScan implements Scans.Result {
         }
         // An engine that is lost reads the rows again from their start.
         Queue<BatchStream> begun = new ConcurrentLinkedQueue<>(List.of(new ResumedStream(first, rows, false)));
-        Map<String, Input> inputs = new HashMap<>(dead.inputs());
+        Statement select = dead.select(request.columns());
+        Map<String, Input> inputs = new HashMap<>(select.inputs());
         inputs.put(
                 DeadRows.STORED,
                 new Input.Reopened(
                         Results.columnsOf(columns), () -> Objects.requireNonNullElseGet(begun.poll(), open)));
-        Statement live = new Statement(dead.select(request.columns()), List.of(), inputs);
+        Statement live = new Statement(select.sql(), List.of(), inputs);
         ScanRequest.Fragment fragment = request.fragment();
         return run(fragment == null ? live : Fragments.after(live, request.columns(), fragment));
     }
@@ -172,10 +173,7 @@ final class ResolvingScan implements Scans.Result {
         if (fragment == null) {
             return new AtHand(columns, live.iterator());
         }
-        Map<String, Input> inputs = new HashMap<>(fragment.statement().inputs());
-        inputs.put(fragment.inputName(), new Input.Batches(columns, live));
-        return run(
-                new Statement(fragment.statement().sql(), fragment.statement().parameters(), inputs));
+        return run(Fragments.over(new Input.Batches(columns, live), fragment));
     }
 
     private BatchStream run(Statement statement) {

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** The same as {@link DeadRows#select}, in Java, for rows that are few. It saves a lookup a run of DuckDB. */
+/** The same as {@link DeadRows#select}, in Java, for rows that are few and that no DELETE concerns. It saves a lookup a run of DuckDB. */
 final class Winners {
     private final Map<Integer, Values> byField = new HashMap<>();
     private final DeadRows dead;

@@ -50,6 +50,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final long RESUME_RETRY_MILLIS = 20;
 
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
+    private static final List<ResultColumn> DELETE_COLUMNS =
+            List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
             List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
@@ -87,7 +89,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer, node.memory());
-        ddl = new Ddl(cluster, readers, names, parser, views, selects, node.settings());
+        ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
     }
 
     @Override
@@ -241,6 +243,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
                             describe(request, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
                 case Command.Insert insert ->
                     new Description(inserts.describeParameters(insert, request, access, deadline), List.of());
+                case Command.Delete delete ->
+                    new Description(
+                            describe(request, delete.start(), access, deadline).parameters(), List.of());
                 case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case Command.DescribeTable _, Command.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);
@@ -277,6 +282,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         case Command.Select(int start) -> shown.apply(start);
                         case Command.DescribeSelect(int start) -> shown.apply(start);
                         case Command.Explain explain -> shown.apply(explain.start());
+                        case Command.Delete delete -> shown.apply(delete.start());
                         case Command.CreateView view -> shown.apply(view.start());
                         case Command.Insert insert -> inserts.sourceOf(insert, sql, access, deadline);
                         default -> null;
@@ -333,6 +339,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
             }
             case Command.Explain explain -> explain(explain, query);
             case Command.Insert insert -> done("INSERT", inserts.run(insert, query), query);
+            case Command.Delete delete -> {
+                Deletes.Prepared deleted = ddl.delete(delete, query);
+                yield listing(
+                        "DELETE",
+                        new QueryPage.Head(DELETE_COLUMNS, deleted.token(), List.of(), null),
+                        Stream.of(List.of(deleted.rows(), deleted.token().toString())),
+                        query);
+            }
             case Command.Definition definition -> {
                 ddl.run(definition, query);
                 yield done(definition.tag(), head(List.of()), query);

@@ -11,6 +11,7 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -26,6 +27,7 @@ import io.tidewater.sql.statement.Tokens;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -34,7 +36,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Carries out CREATE, ALTER and DROP through the controller. */
+/** Carries out CREATE, ALTER, DROP and DELETE through the controller. */
 final class Ddl {
     static final Setting<Long> UNDROP_TIME = Setting.millis(
             "catalog.undrop_time",
@@ -54,6 +56,7 @@ final class Ddl {
     private final Parser parser;
     private final ViewCompiler views;
     private final Selects selects;
+    private final Deletes deletes;
     private final long undropMillis;
 
     Ddl(
@@ -63,7 +66,9 @@ final class Ddl {
             Parser parser,
             ViewCompiler views,
             Selects selects,
+            QueryLog log,
             Settings settings) {
+        this.deletes = new Deletes(selects, log, readers.cuts());
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
@@ -75,15 +80,47 @@ final class Ddl {
     }
 
     void run(Command.Definition command, RunningQuery query) {
-        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), () -> runUntilJudged(command, query));
+        audited(() -> apply(command, query), query);
     }
 
-    private void runUntilJudged(Command.Definition command, RunningQuery query) {
+    Deletes.Prepared delete(Command.Delete command, RunningQuery query) {
+        List<Deletes.Prepared> done = new ArrayList<>();
+        audited(() -> done.add(applyDelete(command, query)), query);
+        return done.getLast();
+    }
+
+    private Deletes.Prepared applyDelete(Command.Delete command, RunningQuery query) {
+        TableDefinition table = names.require(command.table(), query.access(), Access.Right.DELETE, query.deadline())
+                .require(ObjectKind.TABLE)
+                .table();
+        Deletes.Prepared prepared;
+        try {
+            prepared = deletes.prepare(command, table, query);
+            query.access().requireValid();
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+        }
+        Deletion deletion = prepared.deletion();
+        if (deletion != null) {
+            // The statement's own text lacks the values of its parameters and subqueries.
+            Audit.run(
+                    query.access(),
+                    "delete %d rows of %s where %s".formatted(prepared.rows(), table.name(), deletion.predicate()),
+                    () -> replace(table.withDeletion(deletion), query));
+        }
+        return prepared;
+    }
+
+    private void audited(Runnable change, RunningQuery query) {
+        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), () -> runUntilJudged(change, query));
+    }
+
+    private void runUntilJudged(Runnable change, RunningQuery query) {
         boolean uncertain = false;
         long version = currentVersion(query, Outcome.NOT_WRITTEN);
         for (int attempt = 1; ; attempt++) {
             try {
-                apply(command, query);
+                change.run();
                 // A statement that finds nothing left to do may be the retry of one that gave up waiting.
                 awaitChange(cluster.whenSettled(version, query.deadline()), query);
                 return;

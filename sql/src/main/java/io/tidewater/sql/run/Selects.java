@@ -28,6 +28,7 @@ import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.PlainSelect;
@@ -149,16 +150,15 @@ final class Selects {
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
 
-        /** A primary key's columns must be read in types that are at least as wide as the cut's. */
+        /** Each definition must have the cut's DELETEs, and types that are at least as wide as the cut's. */
         private Readers ofLiveRows(List<TableDefinition> tables) {
             LiveScans scans = new LiveScans(
                     readers.scans(),
                     engine,
                     tables.stream()
-                            .map(table -> DeadRows.mayBeIn(table)
-                                    ? names.withSchema(
-                                            table, snapshot.cut(table.id()).schemaVersion(), query.deadline())
-                                    : table)
+                            .map(table -> names.withSchema(
+                                    table, snapshot.cut(table.id()).schemaVersion(), query.deadline()))
+                            .map(table -> Since.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList());
             return new Readers(
                     readers.cuts(),
@@ -166,6 +166,10 @@ final class Selects {
                     scans,
                     new LiveViews(readers.views(), scans),
                     new LiveSearches(readers.searches(), scans));
+        }
+
+        DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
+            return new DeletePlan(statement, sources, arguments, subqueries);
         }
 
         Plan plan() {

@@ -11,11 +11,12 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Increments;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.Source;
-import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.resolve.LiveScans;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class Since {
     /** A reader that knows only of new rows would add a correction to the row that it replaces. */
     static void requireChangesAskedFor(QueryRequest request, List<TableDefinition> tables) {
         for (TableDefinition table : tables) {
-            if (DeadRows.mayBeIn(table)
+            if (table.primaryKey() != null
                     && !request.changes()
                     && (request.follow() != null || hasStart(request, table))) {
                 throw new TidewaterException(
@@ -63,10 +64,28 @@ final class Since {
         return request.changes() && (request.since().isEmpty() || hasStart(request, table));
     }
 
+    /** Fails if rows were deleted between the start and this cut, and the request would not hear of it. */
+    static LiveScans.Start startOf(QueryRequest request, TableDefinition table, Cut end) {
+        Cut start = findStart(request, table).orElse(null);
+        int before = start == null ? 0 : table.deletionsAt(start).size();
+        if (start != null && !request.changes() && table.deletionsAt(end).size() > before) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Rows of %s were deleted after the 'since' cut. To read on, ask for 'changes', and take each row's _sign into account"
+                            .formatted(table.name()));
+        }
+        return new LiveScans.Start(table, before);
+    }
+
     private static boolean hasStart(QueryRequest request, TableDefinition table) {
+        return findStart(request, table).isPresent();
+    }
+
+    private static Optional<Cut> findStart(QueryRequest request, TableDefinition table) {
         return request.since().stream()
                 .flatMap(token -> token.cuts().stream())
-                .anyMatch(cut -> cut.tableId() == table.id());
+                .filter(cut -> cut.tableId() == table.id())
+                .findFirst();
     }
 
     /** Refuses to follow a statement that is not right on increments. With {@code since} alone, the caller chooses the rows. */
@@ -89,11 +108,6 @@ final class Since {
         return start == null || start.partitionCount() != cut.partitionCount() ? cut : cut.join(start);
     }
 
-    long @Nullable [] positions(long tableId) {
-        Cut cut = cutOf(tableId);
-        return cut == null ? null : cut.positions();
-    }
-
     /** Null if all of the table is read. */
     @Nullable
     PositionRanges upTo(Cuts.Chosen end) {
@@ -106,7 +120,8 @@ final class Since {
                 start.cuts().getFirst().positions(), end.cut().positions());
     }
 
-    private @Nullable Cut cutOf(long tableId) {
+    @Nullable
+    Cut cutOf(long tableId) {
         Token token = starts.get(tableId);
         return token == null ? null : token.cuts().getFirst();
     }

@@ -66,7 +66,7 @@ final class Snapshot {
                     "'follow' is replicated or durable, and takes a statement on one table, without 'at'");
         }
         long tableId = tableIds.iterator().next();
-        long[] start = since.positions(tableId);
+        Cut start = since.cutOf(tableId);
         Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
         CompletableFuture<Cut> beyond = query.once(tableId, () -> {
             if (!query.canPause()) {

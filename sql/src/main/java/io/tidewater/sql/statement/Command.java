@@ -77,6 +77,9 @@ public sealed interface Command {
         }
     }
 
+    /** From {@code start}, its text is a query of the rows to delete: FROM, and perhaps WHERE. */
+    record Delete(String table, int start) implements Command {}
+
     /** Brings back the table that was last dropped under this name. */
     record Undrop(String name) implements Definition {
         @Override

@@ -60,6 +60,11 @@ public final class CommandParser {
                 yield new Command.Explain(analyze, queryStart());
             }
             case "INSERT" -> insert();
+            case "DELETE" -> {
+                int start = tokens.peek().start();
+                tokens.expect("FROM");
+                yield new Command.Delete(tableName(path()), start);
+            }
             case "CREATE" -> create();
             case "ALTER" -> ended(alter());
             case "DROP" -> ended(drop());
@@ -85,16 +90,18 @@ public final class CommandParser {
             }
             case "ERASE" ->
                 throw tokens.errorAt(
-                        first, "ERASE is not supported yet. Only retention and DROP TABLE remove stored rows");
-            case "UPDATE", "DELETE", "MERGE", "TRUNCATE" ->
+                        first,
+                        "ERASE is not supported yet. DELETE hides rows, but only retention and DROP TABLE remove them");
+            case "UPDATE", "MERGE", "TRUNCATE" ->
                 throw tokens.errorAt(
                         first,
-                        keyword + " is not supported: rows are only ever appended. In a table with a primary key,"
+                        keyword
+                                + " is not supported: rows are only ever appended or deleted. In a table with a primary key,"
                                 + " insert a row with a higher version to replace one");
             default ->
                 throw tokens.errorAt(
                         first,
-                        "A statement starts with SELECT, INSERT, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+                        "A statement starts with SELECT, INSERT, DELETE, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
     }
 

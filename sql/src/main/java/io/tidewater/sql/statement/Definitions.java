@@ -66,7 +66,8 @@ public final class Definitions {
                 0,
                 false,
                 null,
-                primaryKey);
+                primaryKey,
+                List.of());
     }
 
     private static @Nullable PrimaryKey primaryKey(Command.CreateTable command, Schema schema) {
@@ -304,7 +305,8 @@ public final class Definitions {
                 table.floorCount(),
                 table.floorIsDue(),
                 table.dropped(),
-                table.primaryKey());
+                table.primaryKey(),
+                table.deletions());
     }
 
     private static TableDefinition withStages(
@@ -327,7 +329,8 @@ public final class Definitions {
                 table.floorCount(),
                 table.floorIsDue(),
                 table.dropped(),
-                table.primaryKey());
+                table.primaryKey(),
+                table.deletions());
     }
 
     private static String objectName(String name) {

@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -203,6 +204,11 @@ final class Backend {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
         Block block = session.block();
+        boolean deletes = change.keyword().equals("delete");
+        if (deletes && block != null) {
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "DELETE cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
+        }
         if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
             throw SqlState.ACTIVE_TRANSACTION.error(
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
@@ -211,7 +217,7 @@ final class Backend {
         List<Token> at = inserts
                 ? cutThatIsSet(flat.sql(), deadline)
                 : session.variables().at();
-        if (inserts && at.isEmpty()) {
+        if ((inserts || deletes) && at.isEmpty()) {
             awaitOwnWrites(flat.sql(), deadline);
         }
         // A view that is being created has no cut.
@@ -219,6 +225,10 @@ final class Backend {
         Unrolled typed = explaining(change.sql(), () -> typing.convert(flat, parameters));
         try (QueryResult result =
                 execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
+            if (deletes) {
+                noteWrite(result.head().cut(), Level.DURABLE);
+                return "DELETE " + result.readDeletedRows();
+            }
             WriteAck ack = result.head().write();
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
@@ -258,7 +268,12 @@ final class Backend {
                 long[] beforeAll = new long[table.partitionCount()];
                 Arrays.fill(beforeAll, -1);
                 CompletableFuture<Cut> watermark = services.stages()
-                        .watermarkBeyond(table.id(), Level.DURABLE.label(), beforeAll, deadline, deadline);
+                        .watermarkBeyond(
+                                table.id(),
+                                Level.DURABLE.label(),
+                                new Cut(table.id(), beforeAll, 0, Floors.NONE),
+                                deadline,
+                                deadline);
                 try {
                     waiter(deadline).accept(watermark);
                     cuts.put(table.id(), watermark.join());

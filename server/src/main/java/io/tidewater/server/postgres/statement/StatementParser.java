@@ -16,7 +16,8 @@ public final class StatementParser {
     /** The SQL service's own limit, which here also bounds the memory that splitting takes. */
     public static final int MAX_CHARS = 1 << 20;
 
-    private static final Set<String> CHANGES = Set.of("insert", "create", "alter", "drop", "undrop", "purge", "cancel");
+    private static final Set<String> CHANGES =
+            Set.of("insert", "delete", "create", "alter", "drop", "undrop", "purge", "cancel");
     private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
     private static final Map<String, String> SPELLED_OUT = Map.of(
             "time zone", "timezone",

@@ -22,18 +22,23 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,9 +46,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables with a primary key, against a plain DuckDB that is given the winners among the rows that were acknowledged. */
-class PrimaryKeysTest {
+/** Primary keys and DELETE, against a plain DuckDB that is given the live ones among the rows that were acknowledged. */
+class CorrectionsTest {
     private static final String COLUMNS = "meter BIGINT, day DATE, feeder INTEGER, wh BIGINT, note TEXT, v INTEGER";
     private static final String LOAD =
             "SELECT feeder, day, sum(wh) AS wh, count(*) AS n, max(wh) AS peak%s FROM r WHERE wh > 9 GROUP BY %s";
@@ -78,6 +85,36 @@ class PrimaryKeysTest {
                 .thenComparingLong(Written::position);
     }
 
+    /** The definition, with the live rows that it gave at each cut. */
+    private static final class Model {
+        final List<Written> written = new ArrayList<>();
+        final List<Map.Entry<Token, Set<Written>>> cuts = new ArrayList<>();
+        private final Set<List<Object>> deletedVersions = new HashSet<>();
+        private final Function<Written, Object> key;
+
+        Model(boolean hasKey) {
+            key = row -> hasKey ? row.values.subList(0, 2) : row;
+        }
+
+        Set<Written> live() {
+            return written.stream()
+                    .collect(Collectors.toMap(key, row -> row, BinaryOperator.maxBy(Written.RANK)))
+                    .values()
+                    .stream()
+                    .filter(row -> !deletedVersions.contains(List.of(key.apply(row), row.values.getLast())))
+                    .collect(Collectors.toSet());
+        }
+
+        void delete(String condition, Predicate<List<Object>> isMet) {
+            List<Written> marked =
+                    live().stream().filter(row -> isMet.test(row.values)).toList();
+            assertThat(deleted("DELETE FROM r WHERE " + condition))
+                    .isEqualTo(marked.size())
+                    .isPositive();
+            marked.forEach(row -> deletedVersions.add(List.of(key.apply(row), row.values.getLast())));
+        }
+    }
+
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, Map.of());
@@ -90,33 +127,46 @@ class PrimaryKeysTest {
         cluster.close();
     }
 
-    @Test
-    void tablesViewsSearchesAndChangesAgreeWithTheDefinitionAtEveryCut() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tablesViewsSearchesAndChangesAgreeWithTheDefinitionAtEveryCut(boolean hasKey) throws SQLException {
         run(
-                "CREATE TABLE r (%s, PRIMARY KEY (day, meter)) WITH (partitions = 3, key = meter, time = day, version = v)"
-                        .formatted(COLUMNS),
+                "DROP TABLE IF EXISTS r PURGE",
+                "CREATE TABLE r (%s%s partitions = 3, key = meter, time = day)"
+                        .formatted(COLUMNS, hasKey ? ", PRIMARY KEY (day, meter)) WITH (version = v," : ") WITH ("),
                 "CREATE MATERIALIZED VIEW load AS " + LOAD.formatted("", "1, 2"),
                 "CREATE SEARCH INDEX notes ON r (note)");
         Random random = new Random(1);
-        List<Written> written = new ArrayList<>();
-        List<Token> cuts = new ArrayList<>(List.of(cutOf("r")));
+        Model model = new Model(hasKey);
         for (int batch = 0; batch < 12; batch++) {
-            written.addAll(write(batch, random));
-            if (batch % 3 == 2) {
-                cuts.add(cutOf("r"));
+            model.written.addAll(write(batch, random));
+            switch (batch) {
+                case 6 ->
+                    model.delete(
+                            "feeder = 1 AND day < '2027-01-02'",
+                            row -> row.get(2).equals(1) && row.get(1).equals(LocalDate.of(2027, 1, 1)));
+                case 7 -> model.delete("wh % 3 = 0", row -> (Long) row.get(3) % 3 == 0);
+                case 8 ->
+                    model.delete(
+                            "matches(note, 'oil') AND v = 2",
+                            row -> row.get(4).equals("oil leak") && row.get(5).equals(2));
+                default -> {}
+            }
+            if (Set.of(1, 5, 6, 9, 11).contains(batch)) {
+                model.cuts.add(Map.entry(cutOf("r"), model.live()));
             }
         }
         try (PlainDuck duck = new PlainDuck()) {
             duck.execute("CREATE MACRO matches(text, word) AS contains(text, word)");
-            for (int end = 1; end < cuts.size(); end++) {
-                Token at = cuts.get(end);
-                Token since = cuts.get(Math.max(0, end - 1 - end % 2));
-                Set<Written> live = winners(written, at);
+            for (int end = 1; end < model.cuts.size(); end++) {
+                Token at = model.cuts.get(end).getKey();
+                Token since = model.cuts.get(end - 1).getKey();
+                Set<Written> live = model.cuts.get(end).getValue();
                 expect(duck, live, Set.of());
                 for (String sql : QUERIES) {
                     compare(Query.of(sql).at(at), duck.query(sql));
                 }
-                expect(duck, live, winners(written, since));
+                expect(duck, live, model.cuts.get(end - 1).getValue());
                 for (String sql : QUERIES) {
                     compare(Query.of(sql).since(since).at(at).changes(), duck.query(sql));
                 }
@@ -161,14 +211,6 @@ class PrimaryKeysTest {
                             row -> new Written(rows.get(row), ack.partition(), ack.position() - rows.size() + 1 + row))
                     .toList();
         }
-    }
-
-    private static Set<Written> winners(List<Written> rows, Token at) {
-        return Set.copyOf(rows.stream()
-                .filter(row -> row.position <= at.cuts().getFirst().position(row.partition))
-                .collect(Collectors.toMap(
-                        row -> row.values.subList(0, 2), row -> row, BinaryOperator.maxBy(Written.RANK)))
-                .values());
     }
 
     private static void expect(PlainDuck duck, Set<Written> now, Set<Written> before) throws SQLException {
@@ -385,6 +427,102 @@ class PrimaryKeysTest {
     }
 
     @Test
+    void aDeleteKeepsTheMeaningThatItHadWhateverChangesAfterward() {
+        run(
+                "CREATE TABLE kept (id INTEGER, text TEXT, share REAL, ts TIMESTAMPTZ) WITH (partitions = 2)",
+                "CREATE TABLE leavers (id BIGINT) WITH (partitions = 1)",
+                "INSERT INTO leavers VALUES (1), (2), (NULL)",
+                "INSERT INTO kept SELECT range, if(range = 3, 'unread', range::TEXT), range / 10, now() FROM range(10)");
+
+        assertThat(deleted("DELETE FROM kept k WHERE k.id IN (FROM leavers) AND ts <= now()"))
+                .isEqualTo(2);
+        assertThat(deleted("DELETE FROM kept WHERE id NOT IN (FROM leavers) OR id IN (FROM leavers WHERE id > $1)", 5))
+                .isZero();
+        assertThat(deleted("DELETE FROM kept WHERE text = $1 OR text::INTEGER = $2", "unread", 4))
+                .isEqualTo(2);
+        assertThat(deleted("DELETE FROM kept WHERE share::TEXT = '0.7' OR id >= ALL (SELECT id FROM kept)"))
+                .isEqualTo(2);
+        assertThat(rows("SELECT sum(text::INTEGER) FROM kept WHERE text::INTEGER > 0"))
+                .isEqualTo("[[19]]");
+        run(
+                "INSERT INTO leavers VALUES (5)",
+                "INSERT INTO kept (id) VALUES (1)",
+                "ALTER TABLE kept ALTER share TYPE DOUBLE",
+                "ALTER TABLE kept DROP text",
+                "ALTER TABLE kept RENAME id TO text");
+
+        assertThat(rows("SELECT text FROM kept ORDER BY 1")).isEqualTo("[[0], [1], [5], [6], [8]]");
+        Map.of(
+                        "WHERE random() < 2", "random functions",
+                        "WHERE EXISTS (FROM leavers WHERE id = text)", "cannot name the columns",
+                        "JOIN leavers ON id = text", "one table and a WHERE",
+                        "LIMIT 1", "one table and a WHERE",
+                        "USING SAMPLE 1", "one table and a WHERE",
+                        "WHERE ('x' || text)::INTEGER = 1", "Could not convert")
+                .forEach((rest, reason) -> assertThatThrownBy(() -> run("DELETE FROM kept " + rest))
+                        .hasMessageContaining(reason));
+        assertThat(deleted("DELETE FROM kept;")).isEqualTo(5);
+        assertThat(rows("FROM kept")).isEqualTo("[]");
+    }
+
+    @Test
+    void aDeleteCountsOnlyAtCutsThatCameAfterIt() {
+        run("CREATE TABLE cuts (id INTEGER) WITH (partitions = 1)");
+        Token written = Token.parse(
+                cluster.sql(0, "INSERT INTO cuts VALUES (1), (2)").get("token").asText());
+        Token before = cutOf("cuts");
+        Token deleted = Token.parse(
+                cluster.sql(1, "DELETE FROM cuts WHERE id = 1").get("token").asText());
+
+        for (Token at : List.of(
+                before, written, client.query(Query.of("FROM cuts").at(written)).cut())) {
+            assertThat(rows(Query.of("SELECT count(*) FROM cuts").at(at))).isEqualTo("[[2]]");
+        }
+        assertThat(rows(Query.of("FROM cuts").at(before, deleted))).isEqualTo("[[2]]");
+        assertThat(rows(Query.of("FROM cuts")
+                        .at(client.table("cuts")
+                                .watermarks()
+                                .stages()
+                                .get("durable")
+                                .token())))
+                .isEqualTo("[[2]]");
+        assertThatThrownBy(() -> rows(Query.of("FROM cuts").after(deleted).at(before)))
+                .hasMessageContaining("beyond");
+        assertThatThrownBy(() -> rows(Query.of("FROM cuts").since(before))).hasMessageContaining("ask for 'changes'");
+        assertThat(rows(Query.of("FROM cuts").since(deleted))).isEqualTo("[]");
+        assertThat(cluster.send(cluster.request(0, "/iceberg/v1/namespaces/default/tables/cuts"))
+                        .status())
+                .isEqualTo(400);
+        Query follow = Query.of("SELECT id, _sign FROM cuts")
+                .since(before)
+                .follow(Level.DURABLE)
+                .changes()
+                .timeout(Duration.ofMinutes(5));
+        assertThat(CompletableFuture.supplyAsync(() -> rows(follow)))
+                .succeedsWithin(Duration.ofSeconds(20))
+                .isEqualTo("[[1, -1]]");
+    }
+
+    @Test
+    void postgresDeletesInItsOwnDialectButNotInABlock() throws SQLException {
+        run(
+                "CREATE TABLE halves (id INTEGER PRIMARY KEY, ts TIMESTAMP) WITH (partitions = 1)",
+                "INSERT INTO halves SELECT range, '2027-01-01' FROM range(6)");
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(0) + 2));
+                PreparedStatement delete = connection.prepareStatement(
+                        "DELETE FROM halves WHERE id <> 0 AND 7 / id = ? AND ts = '2027-01-01'")) {
+            delete.setInt(1, 1);
+            assertThat(delete.executeUpdate()).isEqualTo(2);
+            connection.setAutoCommit(false);
+            assertThatThrownBy(delete::executeUpdate).hasMessageContaining("cannot be rolled back");
+        }
+        run("INSERT INTO halves VALUES (5, NULL)");
+
+        assertThat(rows("SELECT id FROM halves WHERE id > 2 ORDER BY 1")).isEqualTo("[[3], [5]]");
+    }
+
+    @Test
     void whatIsNotBuiltIsRefused() {
         run("CREATE TABLE closed (k INTEGER PRIMARY KEY) WITH (partitions = 1)");
         String tables = "/iceberg/v1/namespaces/default/tables";
@@ -400,6 +538,10 @@ class PrimaryKeysTest {
                             client.whenReached(stage, List.of(cutOf("closed"))).join())
                     .hasMessageContaining("stage");
         }
+    }
+
+    private static long deleted(String sql, Object... params) {
+        return client.query(sql, params).toList().getFirst().getLong(0);
     }
 
     private static void run(String... statements) {

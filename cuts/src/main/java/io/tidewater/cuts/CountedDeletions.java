@@ -1,0 +1,67 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cut's schema version decides which {@link Deletion}s count at it. This holds that version to what a query's tokens ask for. */
+final class CountedDeletions {
+    private CountedDeletions() {}
+
+    /** The highest that the tokens' cuts of the table name, or 0. */
+    static int versionIn(List<Token> tokens, long tableId) {
+        return cutsIn(tokens, tableId).mapToInt(Cut::schemaVersion).max().orElse(0);
+    }
+
+    /** Fails if the cut would show rows that an {@code after} token has seen deleted. */
+    static Cuts.Chosen asAskedFor(Cuts.Chosen chosen, TableDefinition table, List<Token> after, List<Token> at) {
+        if (table.deletions().isEmpty()) {
+            return chosen;
+        }
+        Cut cut = at.isEmpty() ? chosen.cut() : withoutUnnamed(chosen.cut(), table, at);
+        int count = table.deletionsAt(cut).size();
+        if (cutsIn(after, table.id())
+                .anyMatch(earlier -> table.deletionsAt(earlier).size() > count)) {
+            throw at.isEmpty()
+                    ? Problem.of(ErrorCode.UNAVAILABLE, "This node had not yet heard of a DELETE in the token")
+                            .withRetryAfterMillis(0)
+                            .toException()
+                    : new TidewaterException(
+                            ErrorCode.INVALID_REQUEST,
+                            "An 'after' or 'since' token has a DELETE that lies beyond the 'at' cut");
+        }
+        return new Cuts.Chosen(cut, chosen.behind(), chosen.lostStarts());
+    }
+
+    /**
+     * A write's token names no schema, so its cut was given today's. That must not bring later DELETEs with it. Only a row that
+     * came after one, and may need columns that have changed since, keeps it in.
+     */
+    private static Cut withoutUnnamed(Cut cut, TableDefinition table, List<Token> at) {
+        int named = versionIn(at, table.id());
+        List<Column> columns = table.schema(cut.schemaVersion()).columns();
+        return table.deletionsAt(cut).stream()
+                .filter(deletion -> deletion.schemaVersion() > named)
+                .filter(deletion ->
+                        table.schema(deletion.schemaVersion()).columns().equals(columns)
+                                || at.stream()
+                                        .flatMap(token -> token.marks().stream())
+                                        .allMatch(mark -> mark.tableId() != table.id()
+                                                || mark.position()
+                                                        <= deletion.boundary().get(mark.partition())))
+                .findFirst()
+                .map(deletion -> new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors()))
+                .orElse(cut);
+    }
+
+    private static Stream<Cut> cutsIn(List<Token> tokens, long tableId) {
+        return tokens.stream().flatMap(token -> token.cuts().stream()).filter(cut -> cut.tableId() == tableId);
+    }
+}
