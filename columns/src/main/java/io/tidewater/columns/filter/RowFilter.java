@@ -137,6 +137,18 @@ public final class RowFilter {
                 : conditions.getFirst().column();
     }
 
+    /** Bounds on the values that are named of that column. */
+    public Extent namedExtent() {
+        return conditions.getFirst() instanceof Condition.OnNumbers(_, _, _, long[] named)
+                ? new Extent.Numbers(named[0], named[named.length - 1])
+                : Extent.Special.UNKNOWN;
+    }
+
+    /** Whether one of them may lie within this extent. */
+    public boolean mayName(Extent extent) {
+        return conditions.getFirst().overlaps(extent);
+    }
+
     /** From a row on, in steps of 1 or -1, the first in which that column may have such a value, or else one past the end. */
     public int nextNamed(Values named, int fromRow, int step) {
         return conditions.getFirst().next(named, fromRow, step);

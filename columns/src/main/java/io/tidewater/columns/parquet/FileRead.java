@@ -98,8 +98,7 @@ public final class FileRead {
             filter.add(run.rowCount(), new Rows(run, decoder, 0, run.rowCount(), 0, null), only);
             return;
         }
-        Values keys = decoder.searched.reset(named.type());
-        decoder.read(run, named.fieldId(), keys);
+        Values keys = decoder.search(run, named, filter.namedExtent());
         int first = filter.nextNamed(keys, 0, 1);
         if (first == keys.size) {
             return;
@@ -134,9 +133,12 @@ public final class FileRead {
     }
 
     private void addPages(PageRun group, List<PageRun> found) {
+        Column named = filter.namedColumn();
+        int key = named == null ? -1 : group.footer().indexOf(named.fieldId());
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
-            if (group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
+            // The key alone rules out nearly every page, and for a fraction of the whole test's cost.
+            if ((key < 0 || filter.mayName(group.extentOf(key, page))) && group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }
