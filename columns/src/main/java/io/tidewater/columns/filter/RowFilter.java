@@ -137,14 +137,7 @@ public final class RowFilter {
                 : conditions.getFirst().column();
     }
 
-    /** Bounds on the values that are named of that column. */
-    public Extent namedExtent() {
-        return conditions.getFirst() instanceof Condition.OnNumbers(_, _, _, long[] named)
-                ? new Extent.Numbers(named[0], named[named.length - 1])
-                : Extent.Special.UNKNOWN;
-    }
-
-    /** Whether one of them may lie within this extent. */
+    /** Whether such a value may lie within this extent. */
     public boolean mayName(Extent extent) {
         return conditions.getFirst().overlaps(extent);
     }

@@ -98,7 +98,8 @@ public final class FileRead {
             filter.add(run.rowCount(), new Rows(run, decoder, 0, run.rowCount(), 0, null), only);
             return;
         }
-        Values keys = decoder.search(run, named, filter.namedExtent());
+        Values keys = decoder.searched.reset(named.type());
+        decoder.read(run, named.fieldId(), keys);
         int first = filter.nextNamed(keys, 0, 1);
         if (first == keys.size) {
             return;

@@ -1,7 +1,6 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
 import java.util.Arrays;
 
 /** Parquet's bit-packed encodings. One thread uses an instance. */
@@ -11,9 +10,6 @@ final class Packing {
     private static final int MINIBLOCK = BLOCK / MINIBLOCKS;
     /** A wider value could straddle a word, so it is stored in 64 bits. */
     private static final int MAX_PACKED_BITS = 56;
-
-    /** By width, the lowest bit of each of eight packed values. */
-    private static final long[] LOWEST_BITS = {0, 0xFF, 0x5555, 0x24_9249, 0x1111_1111};
 
     private final long[] deltas = new long[BLOCK];
 
@@ -52,12 +48,8 @@ final class Packing {
         return least;
     }
 
-    /**
-     * Passes over some values, and reads the next into {@code values[from..to)}.
-     *
-     * @param sought a value outside it may be given as another that is outside, which spares unpacking most of a sorted page
-     */
-    static void readDeltas(Bytes in, boolean narrow, int skipped, long[] values, int from, int to, Extent.Numbers sought) {
+    /** Passes over some values, and reads the next into {@code values[from..to)}. */
+    static void readDeltas(Bytes in, boolean narrow, int skipped, long[] values, int from, int to) {
         if (in.readVarint() != BLOCK || in.readVarint() != MINIBLOCKS || in.readVarint() < skipped + to - from) {
             throw new IllegalStateException("A page has delta blocks of a foreign size");
         }
@@ -75,18 +67,6 @@ final class Packing {
                 byte[] bytes = in.array;
                 int base = in.at;
                 int passed = Math.clamp(from - start, 0, MINIBLOCK);
-                in.at += width * MINIBLOCK / 8;
-                value = value << wrap >> wrap;
-                boolean rises = width < Integer.SIZE && least >>> Integer.SIZE == 0;
-                if ((value < sought.lower() || value > sought.upper()) && rises && passed == 0 && start + MINIBLOCK <= to) {
-                    long last = value + least * MINIBLOCK + sumOf(bytes, base, width, MINIBLOCK);
-                    boolean wraps = last < value || last != (last << wrap >> wrap);
-                    if (!wraps && (last < sought.lower() || value > sought.upper())) {
-                        Arrays.fill(values, start, start + MINIBLOCK, last);
-                        value = last;
-                        continue;
-                    }
-                }
                 value += least * passed + sumOf(bytes, base, width, passed);
                 for (int index = start + passed, end = Math.min(to, start + MINIBLOCK), bit = passed * width;
                         index < end;
@@ -95,6 +75,7 @@ final class Packing {
                     values[index] = value << wrap >> wrap;
                     bit += width;
                 }
+                in.at += width * MINIBLOCK / 8;
             }
         }
     }
@@ -102,17 +83,7 @@ final class Packing {
     private static long sumOf(byte[] bytes, int base, int width, int count) {
         long mask = width == 64 ? -1 : (1L << width) - 1;
         long sum = 0;
-        int bit = 0;
-        if (width < LOWEST_BITS.length) {
-            // Eight narrow values at a time, by counting each of their bits.
-            for (; bit + Byte.SIZE * width <= width * count && width > 0; bit += Byte.SIZE * width) {
-                long word = (long) Bytes.LONG.get(bytes, base + (bit >>> 3));
-                for (int place = 0; place < width; place++) {
-                    sum += (long) Long.bitCount((word >>> place) & LOWEST_BITS[width]) << place;
-                }
-            }
-        }
-        for (int end = width * count; bit < end; bit += width) {
+        for (int bit = 0, end = width * count; bit < end; bit += width) {
             sum += (long) Bytes.LONG.get(bytes, base + (bit >>> 3)) >>> (bit & 7) & mask;
         }
         return sum;

@@ -3,7 +3,6 @@ package io.tidewater.columns.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.columns.vector.Bytes;
-import io.tidewater.columns.vector.Extent;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.objects.FileCache.Piece;
@@ -22,12 +21,10 @@ final class PageDecoder implements AutoCloseable {
     /** Making zstd's context costs more than a lookup's pages do. */
     private static final Queue<PageDecoder> IDLE = new ArrayBlockingQueue<>(8);
 
-    private static final Extent.Numbers ALL = new Extent.Numbers(Long.MIN_VALUE, Long.MAX_VALUE);
-
     private final Bytes stored = new Bytes();
     private final Bytes inflated = new Bytes();
-    private final Values searched = new Values(true);
-    private Extent.Numbers sought = ALL;
+    /** For a reader's own use, until it closes this. */
+    final Values searched = new Values(true);
 
     private @Nullable ZstdDecompressCtx zstd;
     private long[] dictionary = new long[0];
@@ -45,21 +42,7 @@ final class PageDecoder implements AutoCloseable {
         read(run, fieldId, out, () -> {});
     }
 
-    /**
-     * A column of these pages, until the next call. If numbers are sought, one outside their extent may be given as another that
-     * is outside.
-     */
-    Values search(PageRun run, Column column, Extent wanted) throws IOException {
-        sought = wanted instanceof Extent.Numbers numbers ? numbers : ALL;
-        try {
-            read(run, column.fieldId(), searched.reset(column.type()));
-            return searched;
-        } finally {
-            sought = ALL;
-        }
-    }
-
-    /** Adds the field's values in some of the pages' rows, which must start where {@link PageRun#startAtOrBefore} says. */
+    /** The same for some of their rows, which must start where {@link PageRun#startAtOrBefore} says. */
     void read(PageRun run, int fromRow, int toRow, int fieldId, Values out) throws IOException {
         int[] firstRows = run.pages().firstRows();
         int base = firstRows[run.from()];
@@ -176,7 +159,7 @@ final class PageDecoder implements AutoCloseable {
         switch (encoding) {
             case DELTA_BINARY_PACKED ->
                 Packing.readDeltas(
-                        in, Storage.physical(column.type()) == Type.INT32, skipped, words, first, first + count, column.type().equals(out.type) ? sought : ALL);
+                        in, Storage.physical(column.type()) == Type.INT32, skipped, words, first, first + count);
             case RLE_DICTIONARY -> {
                 Packing.readRun(in, in.array[in.at++], skipped, words, first, first + count);
                 for (int row = first; row < first + count; row++) {
