@@ -139,7 +139,8 @@ public final class FileRead {
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
             // The key alone rules out nearly every page, and for a fraction of the whole test's cost.
-            if ((key < 0 || filter.mayName(group.extentOf(key, page))) && group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
+            if ((key < 0 || filter.mayName(group.extentOf(key, page)))
+                    && group.footer().mayMatch(filter, group.group(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }

@@ -60,12 +60,16 @@ final class Search {
         if (stemming != Stemming.NONE || text.byteSize() > MAX_SIFTED_BYTES || leaves.size() > MAX_SIFTED_LEAVES) {
             return false;
         }
-        String small = new String(text.toArray(ValueLayout.JAVA_BYTE), StandardCharsets.UTF_8);
+        byte[] bytes = text.toArray(ValueLayout.JAVA_BYTE);
+        int allBits = 0;
+        for (byte next : bytes) {
+            allBits |= next;
+        }
         // Only in ASCII is a word's folded form just its small letters.
-        if (small.length() != text.byteSize()) {
+        if (allBits < 0) {
             return false;
         }
-        small = small.toLowerCase(Locale.ROOT);
+        String small = new String(bytes, StandardCharsets.US_ASCII).toLowerCase(Locale.ROOT);
         for (Clause.Leaf leaf : leaves) {
             if (small.contains(leaf.requiredText())) {
                 return false;

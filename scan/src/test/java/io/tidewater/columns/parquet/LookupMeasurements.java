@@ -10,7 +10,6 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
-import io.tidewater.spi.log.HotRows;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -29,7 +28,8 @@ public final class LookupMeasurements {
     private static final int FILES = 30;
     private static final int LOOKUPS = 500;
     private static final long NOW = System.currentTimeMillis() * 1_000;
-    private static final Schema SCHEMA = SampleRows.schema(1, ColumnType.BIGINT, ColumnType.TIMESTAMP, ColumnType.INTEGER);
+    private static final Schema SCHEMA =
+            SampleRows.schema(1, ColumnType.BIGINT, ColumnType.TIMESTAMP, ColumnType.INTEGER);
     private static final List<Column> COLUMNS = SCHEMA.columns();
 
     private record Open(FileSource source, Footer footer) {}
@@ -58,7 +58,10 @@ public final class LookupMeasurements {
         ColumnBatch batch = rows.build();
         Path folder = Files.createTempDirectory("lookups");
         Path sealed = new TableFiles(() -> folder.resolve("sealed"), 192 << 20)
-                .seal(SampleRows.table(1, 4, 3, SCHEMA), SampleRows.pinned(List.of(new HotBatch(0, 1, batch, 0, batch.rowCount())), PositionRanges.EMPTY))
+                .seal(
+                        SampleRows.table(1, 4, 3, SCHEMA),
+                        SampleRows.pinned(
+                                List.of(new HotBatch(0, 1, batch, 0, batch.rowCount())), PositionRanges.EMPTY))
                 .path();
         List<Open> files = new ArrayList<>();
         for (int file = 0; file < FILES; file++) {
@@ -85,8 +88,8 @@ public final class LookupMeasurements {
             }
             long startNanos = threads.getCurrentThreadCpuTime();
             long key = random.nextInt(keys);
-            List<ColumnFilter> filters =
-                    List.of(new ColumnFilter(3, key, key, List.of()), new ColumnFilter(4, NOW - 300_000_000, null, List.of()));
+            List<ColumnFilter> filters = List.of(
+                    new ColumnFilter(3, key, key, List.of()), new ColumnFilter(4, NOW - 300_000_000, null, List.of()));
             RowFilter filter = new RowFilter(COLUMNS, filters, COLUMNS, _ -> {});
             for (Open file : files) {
                 new FileRead(file.source(), file.footer(), filter, null).run(() -> {});
@@ -95,6 +98,7 @@ public final class LookupMeasurements {
             nanos += threads.getCurrentThreadCpuTime() - startNanos;
         }
         long bytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
-        System.out.printf("%-8s %5.1f µs and %,d bytes a file%n", name, nanos / 1e3 / LOOKUPS / FILES, bytes / LOOKUPS / FILES);
+        System.out.printf(
+                "%-8s %5.1f µs and %,d bytes a file%n", name, nanos / 1e3 / LOOKUPS / FILES, bytes / LOOKUPS / FILES);
     }
 }
