@@ -182,7 +182,7 @@ class LogPartTest {
     }
 
     @Test
-    void aFollowerStopsRatherThanApplyARecordThatItsDiskHasDamaged() throws IOException {
+    void aFollowerStopsRatherThanShowARecordThatItsDiskDamagedBeforeTheCommit() throws IOException {
         cluster.crash("c");
         write("a", 0).join();
         for (Path file : logFiles("b")) {
@@ -194,6 +194,12 @@ class LogPartTest {
 
         cluster.seal("a", _ -> {});
 
+        assertThat(catchThrowable(() -> Waiting.await("the follower has committed", () -> {
+                    try (HotRows rows = cluster.log("b").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(ROWS)))) {
+                        return !rows.batches().isEmpty();
+                    }
+                })))
+                .hasMessageContaining("checksum");
         assertThat(cluster.log("b").whenFailed()).succeedsWithin(Duration.ofSeconds(60));
     }
 

@@ -37,6 +37,11 @@ final class DurableSpread {
         return syncedHere < replica.durableNumber();
     }
 
+    /** Whether a vote can still change anything. */
+    boolean lags() {
+        return spread.recordNumber() < replica.durableNumber() || awaitsSync();
+    }
+
     long voteHere() {
         if (wal.synced() >= notedWalEnd) {
             syncedHere = noted;

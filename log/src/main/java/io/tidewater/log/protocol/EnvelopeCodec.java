@@ -25,6 +25,7 @@ import io.tidewater.log.protocol.Message.Tell;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.log.replica.ShelfCopy;
+import io.tidewater.log.wal.Block;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -49,10 +50,18 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                 writeDemand(demand, out.writeLong(session).writeFloat(fill));
             }
             case SessionEnded() -> out.writeByte(3);
-            case Push(long session, long from, long through, boolean opensSession, List<Item> items) -> {
-                out.ensureWritable((int) (through - from) + 64);
+            case Push(
+                    long session,
+                    long from,
+                    long through,
+                    boolean opensSession,
+                    List<Block> blocks,
+                    List<Item> items) -> {
+                out.ensureWritable((int) (through - from) + 8 * blocks.size() + 64);
                 out.writeByte(4).writeLong(session).writeLong(from).writeLong(through);
-                writeItems(items, out.writeBoolean(opensSession));
+                out.writeBoolean(opensSession).writeInt(blocks.size());
+                blocks.forEach(block -> writeBytes(block.entries(), out.writeInt(block.mask())));
+                writeItems(items, out);
             }
             case Ack(long session, long from, long through, float fill, List<Item> items) -> {
                 out.writeByte(5).writeLong(session).writeLong(from).writeLong(through);
@@ -84,7 +93,14 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readDemand(in));
             case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readDemand(in));
             case 3 -> new SessionEnded();
-            case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in, view));
+            case 4 ->
+                new Push(
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readBoolean(),
+                        readList(in, () -> new Block(in.readInt(), readBytes(in, view))),
+                        readItems(in, view));
             case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in, view));
             case 6 -> new Ask(readItems(in, view));
             case 7 -> new Tell(readItems(in, view));

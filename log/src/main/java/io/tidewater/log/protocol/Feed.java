@@ -6,7 +6,10 @@ import io.tidewater.log.replica.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's share of a {@link ReplicaLink}. It sends from the log, so keeping up and catching up are the same thing. */
+/**
+ * One partition's share of a {@link ReplicaLink}. While the follower keeps up, new records go in the link's {@link LiveBlocks}.
+ * Otherwise it reads them back from the log, until the follower has been sent them all.
+ */
 final class Feed {
     /** What an item counts for in the stream, beyond the bytes that it carries. */
     private static final int ITEM_BYTES = 40;
@@ -32,6 +35,11 @@ final class Feed {
     private long durableSent;
     private boolean servingSent;
     private long synced;
+
+    /** The records in {@code (liveAfter, liveThrough]} all went in blocks of this session. */
+    private long liveAfter;
+
+    private long liveThrough;
     private long noted;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
@@ -43,6 +51,12 @@ final class Feed {
 
     /** The last record that the follower has fsynced. */
     long synced() {
+        if (synced < liveThrough) {
+            long number = Math.min(liveThrough, replica.lastBefore(link.live.syncedBelow()));
+            if (number > liveAfter) {
+                onSynced(number);
+            }
+        }
         return synced;
     }
 
@@ -66,6 +80,20 @@ final class Feed {
         return isFollowed() ? link.leaseUntilMillis() : earlierLeaseUntilMillis;
     }
 
+    /** The leader has appended this record, which lies in {@code [from, through)} of the shared log. */
+    void onAppended(long number, long from, long through) {
+        if (step != Step.STREAM || sent != number - 1 || !link.hasRoom() || link.fill() >= Admission.OVERFULL) {
+            wake();
+            return;
+        }
+        if (liveThrough != sent) {
+            liveAfter = sent;
+        }
+        liveThrough = number;
+        sent = number;
+        link.live.add(from, through);
+    }
+
     void wake() {
         if (step == Step.STREAM) {
             link.wake(this);
@@ -76,6 +104,8 @@ final class Feed {
     void restart() {
         earlierLeaseUntilMillis = leaseUntilMillis();
         synced = 0;
+        liveAfter = 0;
+        liveThrough = 0;
         noted = 0;
         step = Step.PROBE;
         link.wake(this);
@@ -101,7 +131,7 @@ final class Feed {
     }
 
     void onSynced(long number) {
-        synced = number;
+        synced = Math.max(synced, number);
     }
 
     void onNoted(long number) {

@@ -20,6 +20,7 @@ final class Leaders {
     private final Set<Table> progressed = new LinkedHashSet<>();
     private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
     private long seenSynced;
+    private boolean heardAck;
     private long unreplicatedBytes;
     private int waiters;
 
@@ -41,11 +42,6 @@ final class Leaders {
     /** Takes over a partition whose log ends in this epoch's start record. */
     void lead(Partition partition, Assignment assignment, long notBeforeMillis) {
         Leadership leadership = new Leadership(this, local, partition, assignment, notBeforeMillis);
-        for (String replica : assignment.replicas()) {
-            if (!replica.equals(local.nodeId())) {
-                leadership.addFollower(link(replica));
-            }
-        }
         partition.leadership = leadership;
         partition.owesTail = false;
         markBusy(leadership);
@@ -55,13 +51,12 @@ final class Leaders {
         if (!link.onAck(ack)) {
             return;
         }
+        heardAck = true;
         for (Item item : ack.items()) {
             Partition partition = partitions.find(item.partition());
             Leadership leadership = partition == null ? null : partition.leadership;
             if (leadership != null && leadership.epoch() == item.epoch()) {
-                long before = leadership.partition.replica.uncommittedBytes();
                 leadership.onAnswer(link, item.body());
-                unreplicatedBytes -= before - leadership.partition.replica.uncommittedBytes();
             }
         }
     }
@@ -117,7 +112,8 @@ final class Leaders {
     /** Sends, commits and reports what the turn's events have brought about. */
     void finishTurn() {
         links.values().forEach(ReplicaLink::pump);
-        if (seenSynced != local.wal().synced()) {
+        if (heardAck || seenSynced != local.wal().synced()) {
+            heardAck = false;
             seenSynced = local.wal().synced();
             advanceBusy();
         }

@@ -72,9 +72,8 @@ final class Leadership {
     private final long startRecord;
     private final long recovered;
     private final long notBeforeMillis;
-    private final List<Feed> feeds = new ArrayList<>(2);
+    private final List<Feed> feeds;
     private final int quorum;
-    private final long[] votes;
     private final Lease lease = new Lease();
     private final AppendTimes uncommitted = new AppendTimes();
     private final Map<String, Writer> writers = new HashMap<>();
@@ -99,10 +98,15 @@ final class Leadership {
         this.recovered = replica.mark(startRecord - 1).position();
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
-        this.votes = new long[assignment.replicas().size()];
         this.durable = new DurableSpread(replica, local.wal());
         local.shares().chargeTable(partition.table, replica.backlogBytes());
         replica.onShelved(this::forgetIfCommitted);
+        // A copy of two elements is one object.
+        this.feeds = List.copyOf(assignment.replicas().stream()
+                .filter(nodeId -> !nodeId.equals(local.nodeId()))
+                .map(nodeId -> new Feed(this, replica, leaders.link(nodeId)))
+                .toList());
+        feeds.forEach(feed -> feed.link.add(feed));
     }
 
     int epoch() {
@@ -126,12 +130,6 @@ final class Leadership {
                         || !waiters.isEmpty()
                         || !durableWaiters.isEmpty()
                         || durable.awaitsSync());
-    }
-
-    void addFollower(ReplicaLink link) {
-        Feed feed = new Feed(this, replica, link);
-        feeds.add(feed);
-        link.add(feed);
     }
 
     /** The empty name stands for all who write without one. */
@@ -172,11 +170,17 @@ final class Leadership {
         if (!replica.append(kind, position, origin, batch)) {
             return false;
         }
-        if (votes.length == Partition.VOUCHING_REPLICAS) {
-            uncommitted.appended(replica.lastNumber(), local.now());
+        // Indexing the record can append a page of the index after it.
+        long end = local.wal().end();
+        long number = replica.lastNumber();
+        long location = replica.lastLocation();
+        if (feeds.size() + 1 == Partition.VOUCHING_REPLICAS) {
+            uncommitted.appended(number, local.now());
             lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         }
-        feeds.forEach(Feed::wake);
+        for (Feed feed : feeds) {
+            feed.onAppended(number, location, end);
+        }
         leaders.markBusy(this);
         if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {
             rolloverRequested = true;
@@ -243,7 +247,7 @@ final class Leadership {
             partition.caughtUp();
         }
         long syncedByQuorum = byQuorum(syncedHere, Feed::synced);
-        if (phase != Phase.STOPPED && durable.raise(byQuorum(durable.voteHere(), Feed::noted))) {
+        if (phase != Phase.STOPPED && durable.lags() && durable.raise(byQuorum(durable.voteHere(), Feed::noted))) {
             leaders.progressed(partition.table);
         }
         if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
@@ -415,12 +419,15 @@ final class Leadership {
 
     /** The highest value that a quorum of the replicas has reached. */
     private long byQuorum(long own, ToLongFunction<Feed> ofFollower) {
+        if (feeds.size() == 2) {
+            long one = ofFollower.applyAsLong(feeds.getFirst());
+            long other = ofFollower.applyAsLong(feeds.getLast());
+            return Math.clamp(own, Math.min(one, other), Math.max(one, other));
+        }
+        long[] votes = new long[feeds.size() + 1];
         votes[0] = own;
         for (int at = 0; at < feeds.size(); at++) {
             votes[at + 1] = ofFollower.applyAsLong(feeds.get(at));
-        }
-        if (votes.length == 3) {
-            return Math.max(Math.min(votes[0], votes[1]), Math.min(Math.max(votes[0], votes[1]), votes[2]));
         }
         Arrays.sort(votes);
         return votes[votes.length - quorum];

@@ -375,6 +375,7 @@ public final class LogNode {
         tails.finishTurn();
         leaders.finishTurn();
         proofs.finishTurn();
+        local.wal().finishTurn();
     }
 
     private long stateVersion() {

@@ -1,5 +1,6 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.log.wal.Block;
 import java.util.List;
 
 /**
@@ -24,10 +25,11 @@ public sealed interface Message {
     /** Saves the leader from waiting until its next ping to learn that the session is over. */
     record SessionEnded() implements Message {}
 
-    /** The stretch {@code [from, through)} of a stream, measured in bytes of work. */
-    record Push(long session, long from, long through, boolean opensSession, List<Item> items) implements Message {}
+    /** The stretch {@code [from, through)} of a stream, measured in bytes of work. Its blocks come before its items. */
+    record Push(long session, long from, long through, boolean opensSession, List<Block> blocks, List<Item> items)
+            implements Message {}
 
-    /** All that the stretch brought is fsynced. */
+    /** All that the stretch brought is fsynced. That includes each record of its blocks, which gets no item. */
     record Ack(long session, long from, long through, float fill, List<Item> items) implements Message {}
 
     /** A new leader's {@link Item.Fence} or {@link Item.Fetch} items. */

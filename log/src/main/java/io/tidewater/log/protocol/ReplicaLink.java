@@ -1,5 +1,6 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.log.wal.Block;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +24,8 @@ final class ReplicaLink {
 
     /** A burst that the window takes longer than this to pass means that the follower is behind. */
     private static final long BEHIND_MILLIS = 500;
+
+    final LiveBlocks live;
 
     private final Local local;
     private final String nodeId;
@@ -60,6 +63,7 @@ final class ReplicaLink {
         this.nodeId = nodeId;
         long messageBytes = local.limits().messageBytes();
         this.catchUp = new CatchUpWindow(2 * messageBytes, WINDOW_MESSAGES * messageBytes);
+        this.live = new LiveBlocks(local.limits().messageBytes());
     }
 
     String nodeId() {
@@ -92,6 +96,12 @@ final class ReplicaLink {
 
     float fill() {
         return fill;
+    }
+
+    /** Whether the window has room for a record to be sent in this turn. */
+    boolean hasRoom() {
+        return sent + live.unsentBytes() - acknowledged
+                < WINDOW_MESSAGES * local.limits().messageBytes();
     }
 
     void add(Feed feed) {
@@ -166,7 +176,7 @@ final class ReplicaLink {
             local.world().suspect(nodeId);
         } else if (waiting && nowMillis - progressMillis > Timing.PING_MILLIS) {
             // If the last push or its acknowledgment was lost, this shows the gap.
-            push(List.of(), 1);
+            push(List.of(), List.of(), 1);
         }
     }
 
@@ -207,18 +217,20 @@ final class ReplicaLink {
             return false;
         }
         acknowledged = ack.through();
+        live.onAcknowledged(acknowledged);
         progressMillis = local.now();
         catchUp.acknowledged(acknowledged, progressMillis);
         fill = ack.fill();
         return true;
     }
 
-    /** Sends what the windows allow. Feeds take turns, and those that are catching up come last. */
+    /** Sends the turn's blocks, and then what the windows allow. Feeds take turns, and those that are catching up come last. */
     void pump() {
         int messageBytes = local.limits().messageBytes();
-        while (session != 0 && sent - acknowledged < WINDOW_MESSAGES * messageBytes && hasSendable()) {
+        while (live.unsentBytes() > 0 || (session != 0 && hasRoom() && hasSendable())) {
+            List<Block> blocks = new ArrayList<>(1);
             List<Item> items = new ArrayList<>();
-            int bytes = 0;
+            int bytes = live.fill(blocks, sent, local.wal());
             while (!ready.isEmpty() && bytes < messageBytes) {
                 Feed feed = ready.removeFirst();
                 if (feed.isCatchingUp()) {
@@ -231,8 +243,8 @@ final class ReplicaLink {
             while (!catchingUp.isEmpty() && bytes < messageBytes && catchUp.hasRoom()) {
                 bytes += fill(catchingUp.removeFirst(), items, messageBytes - bytes);
             }
-            if (!items.isEmpty()) {
-                push(items, bytes);
+            if (bytes > 0) {
+                push(blocks, items, bytes);
             }
             if (bytes > urgentBytes) {
                 catchUp.sent(sent, bytes - urgentBytes, local.now());
@@ -256,11 +268,11 @@ final class ReplicaLink {
         return feed.fill(items, roomBytes);
     }
 
-    private void push(List<Item> items, int bytes) {
+    private void push(List<Block> blocks, List<Item> items, int bytes) {
         if (sent == acknowledged) {
             progressMillis = local.now();
         }
-        local.send(nodeId, new Message.Push(session, sent, sent + bytes, !opened, items));
+        local.send(nodeId, new Message.Push(session, sent, sent + bytes, !opened, blocks, items));
         opened = true;
         sent += bytes;
     }
@@ -270,6 +282,7 @@ final class ReplicaLink {
         ready.addAll(catchingUp);
         catchingUp.clear();
         catchUp.restart();
+        live.clear();
         session = next;
         opened = false;
         acknowledged = ++sent;

@@ -1,9 +1,11 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.core.Position;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.replica.ShelfCopy;
 import io.tidewater.log.replica.Snapshot;
+import io.tidewater.log.wal.Block;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -23,6 +25,10 @@ final class Upstream {
     private final String nodeId;
     private final long runId;
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+
+    /** Indexing and committing wait for the end of the turn, when the disk has work. */
+    private final List<Replica> dueToCommit = new ArrayList<>();
+
     private long session;
     private long received;
     private long grantedUntilMillis = Long.MIN_VALUE;
@@ -81,6 +87,13 @@ final class Upstream {
         received = push.through();
         List<Item> answers = new ArrayList<>();
         long now = local.now();
+        for (Block block : push.blocks()) {
+            if (!block.forEach((record, crc) -> follow(new LogRecord(record), crc, answers, now))) {
+                // An acknowledgment of this push or a later one would stand for the record that was not taken.
+                newSession();
+                return;
+            }
+        }
         for (Item item : push.items()) {
             if (!take(item, answers, now)) {
                 // The disk is full. The leader finds out with its next ping, which paces the retries.
@@ -99,6 +112,8 @@ final class Upstream {
             owesNotice = false;
             local.send(nodeId, new Message.SessionEnded());
         }
+        dueToCommit.forEach(Replica::commitHeard);
+        dueToCommit.clear();
         if (!hasSynced()) {
             return;
         }
@@ -132,6 +147,29 @@ final class Upstream {
     private boolean hasSynced() {
         return !unsynced.isEmpty()
                 && unsynced.getFirst().walEnd() <= local.wal().synced();
+    }
+
+    /** Takes a record of a block, which is always of its leader's own epoch. */
+    private boolean follow(LogRecord record, int crc, List<Item> answers, long nowMillis) {
+        Partition partition = partitions.find(record.partition());
+        int epoch = Position.epoch(record.position());
+        if (partition == null || !partition.follows(this, epoch)) {
+            owesNotice = true;
+            return false;
+        }
+        Replica replica = partition.replica;
+        if (!replica.isFollowedBy(record)) {
+            // The other follower may have brought it first.
+            return take(new Item(partition.id(), epoch, new Item.Append(record)), answers, nowMillis);
+        }
+        partition.receivedMillis = nowMillis;
+        if (!replica.follow(record, crc)) {
+            return false;
+        }
+        if (replica.isDueToCommit()) {
+            dueToCommit.add(replica);
+        }
+        return true;
     }
 
     private boolean take(Item item, List<Item> answers, long nowMillis) {
@@ -197,5 +235,6 @@ final class Upstream {
         session = local.random().nextLong(1, Long.MAX_VALUE);
         received = NOT_OPEN;
         unsynced.clear();
+        dueToCommit.clear();
     }
 }

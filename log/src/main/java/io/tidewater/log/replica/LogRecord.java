@@ -112,7 +112,7 @@ public record LogRecord(MemorySegment bytes) {
     }
 
     public ColumnBatch batch() {
-        return new ColumnBatch(bytes.asSlice(bookmarkAt() + bookmarkBytes()));
+        return new ColumnBatch(bytes.asSlice(headBytes()));
     }
 
     /** What a record of {@link Kind#TENURES} has in place of a batch. */
@@ -129,6 +129,11 @@ public record LogRecord(MemorySegment bytes) {
 
     public int sizeBytes() {
         return (int) bytes.byteSize();
+    }
+
+    /** The size of all but its batch. */
+    int headBytes() {
+        return bookmarkAt() + bookmarkBytes();
     }
 
     private int producerBytes() {

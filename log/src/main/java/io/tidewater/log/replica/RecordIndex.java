@@ -20,6 +20,9 @@ final class RecordIndex {
     private LogMark base;
     private long lastNumber;
 
+    /** No record lies beyond this. */
+    private long highestLocation;
+
     /** The page of the last record, which is always on the heap. Null if there is no record. */
     private @Nullable IndexPage tail;
 
@@ -81,6 +84,9 @@ final class RecordIndex {
 
     /** The bytes of the records in {@code (after, through]}. */
     long sizeBytes(long after, long through) {
+        if (tail != null && after + 1 >= tail.firstNumber()) {
+            return tail.sizeBytes(after, through);
+        }
         long bytes = 0;
         for (long number = after + 1; number <= through; number = endOfPage(number) + 1) {
             Slot slot = slots.get(slotOf(number));
@@ -102,11 +108,12 @@ final class RecordIndex {
 
     /** The last record that lies before the location, or the base if there is none. */
     long lastBeforeLocation(long location) {
-        return lastAtMost(false, location - 1);
+        return location > highestLocation ? lastNumber : lastAtMost(false, location - 1);
     }
 
     void add(long position, long location, int sizeBytes) {
         lastNumber++;
+        highestLocation = location;
         if (tail == null || lastNumber % IndexPage.RECORDS == 0) {
             tail = new IndexPage(lastNumber);
             slots.add(new Slot(tail));

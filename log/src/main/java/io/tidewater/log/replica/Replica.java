@@ -24,15 +24,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The log's thread alone changes a replica, under its lock, which {@link HotReader} takes to read. Methods that append
  * return false if the disk is full, and then have changed nothing.
+ *
+ * <p>A follower indexes its records several at a time. So whatever looks beyond {@code committed} goes through {@link #records},
+ * which first indexes the rest.
  */
 public final class Replica {
-    /** With thousands of partitions a ledger is never in the cache, so a follower applies several records to it at a time. */
+    /** With thousands of partitions an index or ledger is never in the cache, so a follower adds several records at a time. */
     private static final int FOLLOWER_COMMIT_RECORDS = 16;
 
     private final PartitionId id;
     private final Wal wal;
     private final Backlog.Share share;
     private final ProducerBudget budget;
+    private final RecentHeads heads = new RecentHeads();
 
     RecordIndex index;
     long durable;
@@ -99,7 +103,7 @@ public final class Replica {
     }
 
     public long lastNumber() {
-        return index.lastNumber();
+        return records().lastNumber();
     }
 
     public LogMark last() {
@@ -107,21 +111,31 @@ public final class Replica {
     }
 
     public LogMark mark(long number) {
-        return index.mark(number);
+        return records().mark(number);
     }
 
     public boolean contains(LogMark mark) {
-        return hasLog && index.contains(mark);
+        return hasLog && records().contains(mark);
     }
 
     /** The record that holds a position which lies in this log, or the base if that record has been trimmed. */
     public long numberHolding(long position) {
-        return index.numberHolding(position);
+        return records().numberHolding(position);
     }
 
     /** The last record that is fsynced here. */
     public long syncedNumber() {
-        return index.lastBeforeLocation(wal.synced());
+        return lastBefore(wal.synced());
+    }
+
+    /** The last record that lies before this location in the shared log. */
+    public long lastBefore(long location) {
+        return records().lastBeforeLocation(location);
+    }
+
+    /** Where the last record lies in the shared log. */
+    public long lastLocation() {
+        return index.location(lastNumber());
     }
 
     public long uncommittedBytes() {
@@ -142,7 +156,7 @@ public final class Replica {
     public long lastRowBefore(long start) {
         long applied = ledger.to().position();
         boolean isHeld = start > applied
-                ? index.position(index.lastThroughPosition(start)) == start
+                ? index.position(records().lastThroughPosition(start)) == start
                 : Position.proves(applied, start) || ledger.survived(start);
         if (!hasLog || !isHeld) {
             return Token.UNKNOWN;
@@ -170,12 +184,12 @@ public final class Replica {
     }
 
     public LogSummary summary() {
-        return hasLog ? LogSummary.of(index, committed) : LogSummary.NO_LOG;
+        return hasLog ? LogSummary.of(records(), committed) : LogSummary.NO_LOG;
     }
 
     /** The last record that the other log shares with this one, or -1 if it has to start again from a snapshot. */
     public long sharedWith(LogSummary other) {
-        return other.lastSharedWith(index);
+        return other.lastSharedWith(records());
     }
 
     /** A record's bytes, to use before the log's thread does anything else. It throws if they fail their checksum. */
@@ -199,7 +213,22 @@ public final class Replica {
         if (!wal.makeRoom(head.sizeBytes() + batch.byteSize())) {
             return false;
         }
-        add(position, wal.append(EntryType.RECORD, head.bytes(), batch), head.sizeBytes() + (int) batch.byteSize());
+        add(head, wal.append(EntryType.RECORD, head.bytes(), batch), head.sizeBytes() + (int) batch.byteSize());
+        return true;
+    }
+
+    /** Whether a record from another node follows the last one here. */
+    public boolean isFollowedBy(LogRecord record) {
+        return heads.isEmpty() ? hasLog && last().equals(record.previous()) : heads.isFollowedBy(record);
+    }
+
+    /** Takes a record that it {@link #isFollowedBy}, and that has this CRC32C. */
+    public boolean follow(LogRecord record, int crc) {
+        if (!wal.makeRoom(record.sizeBytes())) {
+            return false;
+        }
+        add(record, wal.append(EntryType.RECORD, record.bytes(), Wal.NO_BYTES, crc), record.sizeBytes());
+        heardCommitted = Math.max(heardCommitted, record.committed());
         return true;
     }
 
@@ -219,7 +248,7 @@ public final class Replica {
         if (record.number() <= lastNumber()) {
             truncateAfter(record.number() - 1);
         }
-        add(record.position(), wal.append(EntryType.RECORD, record.bytes(), Wal.NO_BYTES), record.sizeBytes());
+        add(record, wal.append(EntryType.RECORD, record.bytes(), Wal.NO_BYTES), record.sizeBytes());
         heardCommitted = Math.max(heardCommitted, record.committed());
         return true;
     }
@@ -260,10 +289,15 @@ public final class Replica {
         lease = null;
     }
 
-    /** Commits as far as the accepted records say that their leader had, once that is worth a visit to the ledger. */
+    /** Whether enough records have come from other nodes to be worth a visit to the index and the ledger. */
+    public boolean isDueToCommit() {
+        return Math.max(heads.unindexed(), heardCommitted - committed) >= FOLLOWER_COMMIT_RECORDS;
+    }
+
+    /** If that is due, indexes the records, and commits as far as they say that their leader had. */
     public void commitHeard() {
-        if (heardCommitted - committed >= FOLLOWER_COMMIT_RECORDS) {
-            commit(heardCommitted);
+        if (isDueToCommit()) {
+            commit(Math.min(lastNumber(), heardCommitted));
         }
     }
 
@@ -271,12 +305,14 @@ public final class Replica {
         if (through <= committed) {
             return;
         }
+        uncommittedBytes -= records().sizeBytes(committed, through);
+        wal.flushThrough(index.location(through), index.sizeBytes(through));
         for (long number = committed + 1; number <= through; number++) {
-            LogRecord record = read(number);
+            LogRecord head = heads.poll(number);
+            LogRecord record = head == null || head.kind() == LogRecord.Kind.TENURES ? read(number) : head;
             if (number > ledger.to().recordNumber()) {
                 ledger.apply(record, wal.incarnation());
             }
-            uncommittedBytes -= record.sizeBytes();
         }
         synchronized (this) {
             committed = through;
@@ -315,6 +351,10 @@ public final class Replica {
             return;
         }
         commit(through);
+        if (through == last.recordNumber()) {
+            // An idle partition keeps no array.
+            heads.clear();
+        }
         share.drain(index.sizeBytes(durable, through), through - durable);
         synchronized (this) {
             durable = through;
@@ -346,7 +386,7 @@ public final class Replica {
 
     /** About how much of the backlog a producer wrote, judging by the batches that it is remembered for. */
     public double backlogBytesOf(Producer producer) {
-        return producer.bytesAfter(durable, index);
+        return producer.bytesAfter(durable, records());
     }
 
     /** Whether a record that is not durable lies in or before the segment. */
@@ -429,6 +469,7 @@ public final class Replica {
             durable = durableNumber;
             committed = Math.min(records.lastNumber(), state.to().recordNumber());
         }
+        heads.clear();
         ledger = state;
         shelves = stored;
         hasLog = true;
@@ -464,7 +505,7 @@ public final class Replica {
     }
 
     private boolean holds(LogRecord record) {
-        return index.contains(new LogMark(record.number(), record.position()));
+        return records().contains(new LogMark(record.number(), record.position()));
     }
 
     private boolean liesThrough(long number, int segment) {
@@ -491,12 +532,23 @@ public final class Replica {
         return true;
     }
 
-    private void add(long position, long location, int sizeBytes) {
+    private void add(LogRecord record, long location, int sizeBytes) {
+        heads.add(record, location, sizeBytes);
+        uncommittedBytes += sizeBytes;
+        share.add(sizeBytes);
+    }
+
+    private RecordIndex records() {
+        if (heads.unindexed() > 0) {
+            heads.index(this::addToIndex);
+        }
+        return index;
+    }
+
+    private void addToIndex(long position, long location, int sizeBytes) {
         synchronized (this) {
             index.add(position, location, sizeBytes);
         }
-        uncommittedBytes += sizeBytes;
-        share.add(sizeBytes);
         if (share.isHeapFull()) {
             storeIndexPage();
         }
@@ -517,6 +569,7 @@ public final class Replica {
 
     private void truncateAfter(long number) {
         long bytes = index.sizeBytes(number, lastNumber());
+        heads.clear();
         uncommittedBytes -= bytes;
         share.remove(bytes, lastNumber() - number);
         heardCommitted = Math.min(heardCommitted, number);

@@ -100,10 +100,16 @@ public final class Segment {
         }
         CRC32C crc = new CRC32C();
         crc.update(payload(offset, payloadBytes(offset)).asByteBuffer());
-        return file.bytes().get(INT, offset) == checksum(crc, descriptor) ? TYPES[code - 1] : null;
+        return file.bytes().get(INT, offset) == checksum((int) crc.getValue(), descriptor, mask())
+                ? TYPES[code - 1]
+                : null;
     }
 
-    int checksum(CRC32C ofPayload, int descriptor) {
-        return (int) ofPayload.getValue() ^ descriptor ^ header.number() ^ header.salt();
+    int mask() {
+        return header.number() ^ header.salt();
+    }
+
+    static int checksum(int payloadCrc, int descriptor, int mask) {
+        return payloadCrc ^ descriptor ^ mask;
     }
 }

@@ -28,7 +28,9 @@ public final class Wal {
 
     public static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
 
-    private static final int MAX_BUFFER_BYTES = 1 << 20;
+    /** Holds a full turn of this node and of two that it follows. */
+    private static final int MAX_BUFFER_BYTES = 4 << 20;
+
     private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
@@ -51,6 +53,9 @@ public final class Wal {
 
     /** Null until this run's first entry: what follows the end of an earlier run's segment may be torn. */
     private @Nullable Segment open;
+
+    /** Where in the open segment the buffer starts. What has been flushed stays in it until {@link #finishTurn}. */
+    private int bufferOffset;
 
     private int flushedOffset;
     private long incarnation;
@@ -130,6 +135,7 @@ public final class Wal {
                 last == null ? 1 : last.number() + 1, random.nextInt(), incarnation, last == null ? 0 : last.end);
         open = new Segment(file, header);
         adopt(open);
+        bufferOffset = 0;
         flushedOffset = 0;
         sizeBytes += SegmentHeader.BYTES;
         stage(header.encode());
@@ -143,17 +149,22 @@ public final class Wal {
 
     /** Appends the two parts as one payload, for which {@link #makeRoom} has just said yes. */
     public long append(EntryType type, MemorySegment head, MemorySegment body) {
+        crc.reset();
+        crc.update(head.asByteBuffer());
+        crc.update(body.asByteBuffer());
+        return append(type, head, body, (int) crc.getValue());
+    }
+
+    /** The same for a payload whose CRC32C is known. */
+    public long append(EntryType type, MemorySegment head, MemorySegment body, int payloadCrc) {
         Segment segment = Objects.requireNonNull(open);
         int payloadBytes = (int) (head.byteSize() + body.byteSize());
         int entryBytes = Segment.entryBytes(payloadBytes);
         int descriptor = Segment.descriptor(type, payloadBytes);
-        crc.reset();
-        crc.update(head.asByteBuffer());
-        crc.update(body.asByteBuffer());
         if (buffer.remaining() < Segment.ENTRY_HEADER_BYTES) {
-            flush();
+            emptyBuffer();
         }
-        buffer.putInt(segment.checksum(crc, descriptor)).putInt(descriptor);
+        buffer.putInt(Segment.checksum(payloadCrc, descriptor, segment.mask())).putInt(descriptor);
         stage(head);
         stage(body);
         stage(PADDING.asSlice(0, entryBytes - Segment.ENTRY_HEADER_BYTES - payloadBytes));
@@ -171,11 +182,42 @@ public final class Wal {
      */
     public MemorySegment read(long location, int payloadBytes) {
         Segment segment = segment(segmentOf(location));
-        if (segment.equals(open) && offsetOf(location) + Segment.entryBytes(payloadBytes) > flushedOffset) {
-            flush();
-        }
+        flushThrough(location, payloadBytes);
         segment.verify(location);
         return segment.payload(location, payloadBytes);
+    }
+
+    /** Lets other threads read an entry and all before it. */
+    public void flushThrough(long location, int payloadBytes) {
+        if (open != null && location + Segment.entryBytes(payloadBytes) > location(open.number(), flushedOffset)) {
+            flush();
+        }
+    }
+
+    /**
+     * The records in {@code [from, through)} of one segment, to use before the next append. They are checked unless they are still
+     * in the buffer, as those of this turn nearly always are.
+     */
+    public Block block(long from, long through) {
+        if (open != null && from >= location(open.number(), bufferOffset)) {
+            return new Block(open.mask(), bufferBytes.asSlice((long) offsetOf(from) - bufferOffset, through - from));
+        }
+        flush();
+        Segment segment = segment(segmentOf(from));
+        segment.resident = true;
+        Block block = new Block(segment.mask(), segment.file.bytes().asSlice(offsetOf(from), through - from));
+        if (!block.forEach((_, _) -> true)) {
+            throw new IllegalStateException("An entry from offset %d of log segment %d on fails its checksum"
+                    .formatted(offsetOf(from), segment.number()));
+        }
+        return block;
+    }
+
+    /** Starts the buffer again if all of it is flushed, which keeps it in the processor's cache. */
+    public void finishTurn() {
+        if (bufferOffset + buffer.position() == flushedOffset) {
+            emptyBuffer();
+        }
     }
 
     /**
@@ -205,15 +247,14 @@ public final class Wal {
 
     /** Hands what has gathered to the page cache. */
     public void flush() {
-        if (open == null || buffer.position() == 0) {
+        int bytes = bufferOffset + buffer.position() - flushedOffset;
+        if (open == null || bytes == 0) {
             return;
         }
         if (unsyncedFiles.isEmpty() || flushedOffset == 0) {
             unsyncedFiles.add(new Unsynced(open.file, flushedOffset));
         }
-        int bytes = buffer.position();
-        open.file.write(flushedOffset, buffer.flip());
-        buffer.clear();
+        open.file.write(flushedOffset, buffer.slice(flushedOffset - bufferOffset, bytes));
         flushedOffset += bytes;
     }
 
@@ -309,8 +350,14 @@ public final class Wal {
         }
     }
 
-    private void closeSegment() {
+    private void emptyBuffer() {
         flush();
+        buffer.clear();
+        bufferOffset = flushedOffset;
+    }
+
+    private void closeSegment() {
+        emptyBuffer();
         if (open != null) {
             sizeBytes += open.capacity() - open.end;
             open = null;
@@ -326,7 +373,7 @@ public final class Wal {
         long copied = 0;
         while (copied < bytes.byteSize()) {
             if (!buffer.hasRemaining()) {
-                flush();
+                emptyBuffer();
             }
             int count = (int) Math.min(buffer.remaining(), bytes.byteSize() - copied);
             MemorySegment.copy(bytes, copied, bufferBytes, buffer.position(), count);

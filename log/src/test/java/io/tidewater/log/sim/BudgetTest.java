@@ -82,7 +82,8 @@ class BudgetTest {
         } while (hasFirstRow.test(1) && rowsWritten < 100 * rowsKeptAnyway);
 
         // The log may keep three times the window and a segment, which is within half of the budget.
-        assertThat(rowsWritten).isBetween(3 * rowsKeptAnyway, 8 * rowsKeptAnyway);
+        // One write can be unsealed beside those, and does not count three times.
+        assertThat(rowsWritten).isBetween(3 * (rowsKeptAnyway - 100), 8 * rowsKeptAnyway);
     }
 
     @Test
