@@ -13,6 +13,7 @@ import io.tidewater.scan.coordinator.ScanService;
 import io.tidewater.scan.coordinator.ScanSource;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EnginePart;
+import io.tidewater.scan.split.Splits;
 import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
@@ -45,11 +46,13 @@ import java.util.stream.Stream;
 
 /** SQL, scans, materialized views and search on one node. */
 public final class QueryPart implements AutoCloseable {
-    public static final List<Setting<?>> SETTINGS = Stream.of(Coordinator.SETTINGS, DerivedPart.SETTINGS)
+    public static final List<Setting<?>> SETTINGS = Stream.of(
+                    Coordinator.SETTINGS, DerivedPart.SETTINGS, Splits.SETTINGS)
             .flatMap(List::stream)
             .toList();
 
     private final ScanService scans;
+    private final Splits splits;
     private final DerivedPart derived;
     private final Coordinator coordinator;
     private final MirroredReads mirrored;
@@ -59,6 +62,7 @@ public final class QueryPart implements AutoCloseable {
 
     private QueryPart(
             ScanService scans,
+            Splits splits,
             DerivedPart derived,
             Coordinator coordinator,
             MirroredReads mirrored,
@@ -70,6 +74,7 @@ public final class QueryPart implements AutoCloseable {
         this.mirrored = mirrored;
         this.batches = batches;
         this.scans = scans;
+        this.splits = splits;
         this.derived = derived;
         this.coordinator = coordinator;
     }
@@ -95,7 +100,8 @@ public final class QueryPart implements AutoCloseable {
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, logs, hotTier, catalog, store, cache, engine, scans), views);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
-        Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
+        Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
+        Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches(), splits);
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);
@@ -103,6 +109,7 @@ public final class QueryPart implements AutoCloseable {
         BatchedReads batched = new BatchedReads(node.metrics(), readers, scanSource, batches);
         return new QueryPart(
                 scans,
+                splits,
                 derived,
                 coordinator,
                 mirrored,
@@ -149,6 +156,7 @@ public final class QueryPart implements AutoCloseable {
         batchWorkers.forEach(BatchWorker::close);
         coordinator.close();
         derived.close();
+        splits.close();
         scans.close();
     }
 }

@@ -116,6 +116,7 @@ final class Bindings {
                 }));
             }
             case Input.TableRows rows -> select(rows);
+            case Input.Select(String sql) -> sql;
         };
     }
 
@@ -172,19 +173,39 @@ final class Bindings {
                             files.rows().first(),
                             files.rows().first() + files.rows().count()));
         }
-        return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s)"
-                .formatted(
-                        columns.stream()
-                                .map(column -> inFile(column) + " AS " + Identifiers.quote(column.name()))
-                                .collect(joining(", ")),
-                        files.paths().stream()
-                                .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
-                                .collect(joining(", ")),
-                        read.stream()
-                                .map(column -> "%d: {name: '%s', type: '%s', default_value: NULL}"
-                                        .formatted(column.fieldId(), inFile(column), column.type()))
-                                .collect(joining(", ")),
-                        conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+        // A column of that name hides DuckDB's own.
+        boolean isByPlace = !files.stored().isEmpty()
+                && files.stored().stream().noneMatch(column -> Identifiers.same(column.name(), "file_row_number"));
+        String paths = files.paths().stream()
+                .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
+                .collect(joining(", "));
+        return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false%s%s)"
+                        .formatted(
+                                columns.stream()
+                                        .map(column -> "CAST(%s AS %s) AS %s"
+                                                .formatted(
+                                                        isByPlace && fieldIndex(files.stored(), column) < 0
+                                                                ? "NULL"
+                                                                : "stored." + inFile(column),
+                                                        column.type(),
+                                                        Identifiers.quote(column.name())))
+                                        .collect(joining(", ")),
+                                paths,
+                                isByPlace ? byPlace(files.stored()) : byFieldId(read),
+                                conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions))
+                + " AS stored";
+    }
+
+    private static String byPlace(List<Column> stored) {
+        return stored.stream().map(Bindings::inFile).collect(joining(", ", ") AS file(", ")"));
+    }
+
+    /** This serves any files, but DuckDB then expects a single row of them. */
+    private static String byFieldId(List<Column> read) {
+        return read.stream()
+                .map(column -> "%d: {name: '%s', type: '%s', default_value: NULL}"
+                        .formatted(column.fieldId(), inFile(column), column.type()))
+                .collect(joining(", ", ", schema = MAP {", "})"));
     }
 
     /** Not the user's name, which could hide DuckDB's {@code file_row_number}. */

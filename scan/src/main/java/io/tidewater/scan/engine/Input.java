@@ -28,6 +28,9 @@ public sealed interface Input {
         }
     }
 
+    /** A SELECT without parameters from the statement's other inputs. */
+    record Select(String sql) implements Input {}
+
     /**
      * Rows of one table from both tiers, matched by field ID. A column that a batch or file lacks is NULL, and narrower
      * types are widened.
@@ -42,11 +45,17 @@ public sealed interface Input {
      *
      * @param only the positions to read, or null for every row
      * @param rows the rows to read of each file, or null for all. Row groups outside them are not touched
+     * @param stored all the columns of each file, if they are known and the same. Only then does DuckDB know how many rows there are
      */
     record Files(
             List<Path> paths,
             @Nullable PositionRanges only,
-            @Nullable RowSpan rows) {
+            @Nullable RowSpan rows,
+            List<Column> stored) {
+        public Files(List<Path> paths, @Nullable PositionRanges only, @Nullable RowSpan rows) {
+            this(paths, only, rows, List.of());
+        }
+
         public Files(List<Path> paths, @Nullable PositionRanges only) {
             this(paths, only, null);
         }

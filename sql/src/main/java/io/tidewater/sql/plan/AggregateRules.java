@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** For each aggregate that can be split: its states, how they merge, and how they give its value. */
 final class AggregateRules {
@@ -50,14 +51,16 @@ final class AggregateRules {
     }
 
     /** Adds the aggregate's states, and returns its value over the merged ones, in DuckDB's own type for it. */
-    Expr split(Call call) {
+    Expr split(Call call, Predicate<Expr> isDivided) {
         NotPushable.unless(
                 call.orderBy().isEmpty()
                         && call.arguments().stream()
                                 .allMatch(argument -> argument.name().isEmpty()),
                 "an aggregate cannot have ORDER BY or named arguments");
         ResultColumn type = typeOf.apply(call);
-        Expr value = call.distinct() ? distinct(call) : plain(call, type);
+        boolean addsUp =
+                call.name().equals("count") && call.arguments().size() == 1 && isDivided.test(call.argument(0));
+        Expr value = call.distinct() && !addsUp ? distinct(call) : plain(call, type);
         return Cast.of(value, type.sqlType());
     }
 

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,7 +41,7 @@ final class Aggregation {
         return aggregates(block, select) || select.distinctOn() != null;
     }
 
-    private static boolean aggregates(Query block, Select select) {
+    static boolean aggregates(Query block, Select select) {
         return select.groupBy().isPresent()
                 || select.having() != null
                 || block.expressions().stream().anyMatch(Functions::hasAggregate);
@@ -52,6 +53,11 @@ final class Aggregation {
      * @throws NotPushable if it is not of a shape that is known to be safe
      */
     Aggregation(Query block, Select select, Scope scope, Binder binder) {
+        this(block, select, scope, binder, _ -> false);
+    }
+
+    /** @param isDivided whether no value of an expression occurs in two of the subsets */
+    Aggregation(Query block, Select select, Scope scope, Binder binder, Predicate<Expr> isDivided) {
         requireSimple(block, select, binder);
         Aliases aliases = new Aliases(scope, select.items());
         List<Expr> items = IntStream.range(0, select.items().size())
@@ -78,7 +84,7 @@ final class Aggregation {
         Function<Expr, ResultColumn> typeOf = expr -> Objects.requireNonNull(types.get(expr));
         extremes = new ArgExtremes(partials, select.from(), typeOf);
         rules = new AggregateRules(partials, extremes, typeOf);
-        calls.forEach(call -> overMerged.put(call, rules.split(call)));
+        calls.forEach(call -> overMerged.put(call, rules.split(call, isDivided)));
         if (!partials.hasStates() && written.keys().isEmpty()) {
             rules.count(Expr.Call.of("count_star"));
         }

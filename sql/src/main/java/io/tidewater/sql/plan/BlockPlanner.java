@@ -31,9 +31,21 @@ final class BlockPlanner {
      * @param smallTables the IDs of those that may be broadcast
      * @param pushesWork whether aggregates and limits may run where the rows are
      * @param reads is added to
+     * @param inferred by table, conditions that follow from the statement's
+     * @param inPlace the tables that DuckDB will read in place, and so filters itself
      */
     record Context(
-            Map<String, Source> sources, Set<Long> smallTables, boolean pushesWork, Binder binder, List<Read> reads) {}
+            Map<String, Source> sources,
+            Set<Long> smallTables,
+            boolean pushesWork,
+            Binder binder,
+            List<Read> reads,
+            Map<String, List<Expr>> inferred,
+            Set<String> inPlace) {
+        Context withoutPushing() {
+            return new Context(sources, smallTables, false, binder, reads, inferred, inPlace);
+        }
+    }
 
     /** More than any table has, and few enough for DuckDB to take as a LIMIT. */
     private static final long ALL_ROWS = 1L << 61;
@@ -47,7 +59,7 @@ final class BlockPlanner {
 
     private BlockPlanner(Query written, Select writtenSelect, Context context) {
         this.context = context;
-        filters = new Filters(writtenSelect, context.sources());
+        filters = new Filters(writtenSelect, context.sources(), context.inferred());
         select = filters.remainder();
         block = written.withBody(select);
         scope = new Scope(List.of(select.from()), context.sources());
@@ -84,10 +96,7 @@ final class BlockPlanner {
                         : List.of();
         return planOwn(
                 block.mapQueries(inner -> plan(inner, context, fixedSides.contains(inner))),
-                keepsForm
-                        ? new Context(
-                                context.sources(), context.smallTables(), false, context.binder(), context.reads())
-                        : context);
+                keepsForm ? context.withoutPushing() : context);
     }
 
     private static Query planOwn(Query block, Context context) {
@@ -101,7 +110,10 @@ final class BlockPlanner {
 
     private Query plan() {
         try {
-            if (context.pushesWork() && scope.isComplete() && select.sample().isEmpty()) {
+            if (context.pushesWork()
+                    && scope.isComplete()
+                    && scope.members().stream().noneMatch(this::isInPlace)
+                    && select.sample().isEmpty()) {
                 return Aggregation.groups(block, select) ? pushAggregation() : pushLimit();
             }
         } catch (NotPushable _) {
@@ -238,16 +250,7 @@ final class BlockPlanner {
         NotPushable.unless(
                 keys.stream().allMatch(key -> Functions.isPerRow(key.value()) && !Conditions.isConstant(key.value())));
         NotPushable.unless(keys.isEmpty() || select.items().stream().allMatch(this::keepsNamesAndPlaces));
-        Expr wanted = limit.offset() == null
-                ? count
-                : Expr.Cast.of(
-                        Expr.Call.of(
-                                "least",
-                                Expr.Call.of(
-                                        "+", Expr.Cast.of(count, "HUGEINT"), Expr.Cast.of(limit.offset(), "HUGEINT")),
-                                Expr.Literal.of(ALL_ROWS)),
-                        "BIGINT");
-        NotPushable.unless(Conditions.isConstant(wanted));
+        Expr wanted = rowsWanted(limit);
         if (scope.source(table) instanceof Source.View view) {
             NotPushable.unless(keys.isEmpty()
                     && view.plan().showsEachGroupOnce()
@@ -271,6 +274,26 @@ final class BlockPlanner {
         Read.Ranking ranking = isLookup && !keys.isEmpty() ? rankingOf(keys, limit, count, source) : null;
         Read.Scan scan = filteredScan(table, source, keys, new Query.Limit(wanted, null, false), ranking);
         return block.withBody(select.withFrom(new Relation.Table(List.of(add(scan)), table.alias())));
+    }
+
+    /** How many first rows each part must give for a limit that has a count. */
+    static Expr rowsWanted(Query.Limit limit) {
+        Expr count = Objects.requireNonNull(limit.count());
+        Expr wanted = limit.offset() == null
+                ? count
+                : Expr.Cast.of(
+                        Expr.Call.of(
+                                "least",
+                                Expr.Call.of(
+                                        "+", Expr.Cast.of(count, "HUGEINT"), Expr.Cast.of(limit.offset(), "HUGEINT")),
+                                Expr.Literal.of(ALL_ROWS)),
+                        "BIGINT");
+        NotPushable.unless(Conditions.isConstant(wanted));
+        return wanted;
+    }
+
+    private boolean isInPlace(Relation.Table table) {
+        return context.inPlace().contains(table.name());
     }
 
     /** Null unless nodes can find the first rows without DuckDB. */
@@ -324,7 +347,7 @@ final class BlockPlanner {
         }
         List<Expr> own = filters.of(table);
         List<Condition> conditions = conditions(table, source);
-        if (own.isEmpty() || Conditions.namesKeys(conditions, source.definition())) {
+        if (own.isEmpty() || isInPlace(table) || Conditions.namesKeys(conditions, source.definition())) {
             // The scan finds a key's rows without DuckDB, so the filter runs once, here, rather than on every node.
             Read scan = new Read.Scan(input(table), source.definition(), scanned(table, source), conditions, null);
             return filtered(add(scan), table, own);
@@ -433,7 +456,11 @@ final class BlockPlanner {
     }
 
     private static String input(Relation.Table table) {
-        return table.name().replace("source", "input");
+        return input(table.name());
+    }
+
+    static String input(String source) {
+        return source.replace("source", "input");
     }
 
     private String add(Read read) {

@@ -21,13 +21,19 @@ final class Filters {
     private final Map<String, List<Expr>> moved = new HashMap<>();
     private final Select remainder;
 
-    Filters(Select select, Map<String, Source> sources) {
+    /** @param inferred by table, further conditions that it is given */
+    Filters(Select select, Map<String, Source> sources, Map<String, List<Expr>> inferred) {
         this.sources = sources;
         Relation from =
                 select.from().rewrite(relation -> relation instanceof Relation.Join join ? moveOn(join) : relation);
         // USING SAMPLE is taken before WHERE is applied.
         List<Relation> targets = select.sample().isEmpty() ? independent(from) : List.of();
         remainder = select.withFrom(from).withWhere(move(select.where(), new Scope(List.of(from), sources), targets));
+        from.nodes(Relation.Table.class)
+                .forEach(table -> inferred.getOrDefault(table.name(), List.of())
+                        .forEach(condition -> add(
+                                table,
+                                Optional.of(condition).filter(_ -> !of(table).contains(condition)))));
     }
 
     /** The block without the conditions that were moved. */

@@ -239,13 +239,37 @@ public final class Planner {
         // The statement is bound as it was written, so its errors and its types are DuckDB's own.
         List<ResultColumn> columns = binder.describe(query).columns();
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        BlockPlanner.Context context =
-                new BlockPlanner.Context(sources, shape.smallTables(), shape.pushesWork(), binder, new ArrayList<>());
-        Query planned = BlockPlanner.plan(
-                InnerFilters.apply(query, sources).rewriteExpressions(Planner::narrowExists), context);
+        Query filtered = InnerFilters.apply(query, sources).rewriteExpressions(Planner::narrowExists);
+        int parameterCount = shape.statement().parameterCount();
+        Alternatives alternatives = new Alternatives(
+                filtered,
+                sources,
+                shape.smallTables(),
+                (values, limit) -> new Binder(engine, parameterCount, values.values(), limit));
+        BlockPlanner.Context context = new BlockPlanner.Context(
+                sources,
+                shape.smallTables(),
+                shape.pushesWork(),
+                binder,
+                new ArrayList<>(),
+                alternatives.inferred(),
+                Set.of());
+        return pushDown(filtered, context, columns, shape.pushesWork() ? alternatives : null, List.of());
+    }
+
+    static Plan pushDown(
+            Query query,
+            BlockPlanner.Context context,
+            List<ResultColumn> columns,
+            @Nullable Alternatives alternatives,
+            List<Split> splits) {
+        Query planned = BlockPlanner.plan(query, context);
         List<Read> reads = List.copyOf(context.reads());
-        String sql = binder.print(UnsignedZeros.apply(planned, reads, columns, binder));
-        return new Plan(sql, reads, columns, StepPlanner.plan(planned, reads, columns));
+        String sql = context.binder().print(UnsignedZeros.apply(planned, reads, columns, context.binder()));
+        Set<String> inPlace =
+                context.inPlace().stream().map(BlockPlanner::input).collect(Collectors.toUnmodifiableSet());
+        List<Step> steps = inPlace.isEmpty() ? StepPlanner.plan(planned, reads, columns) : null;
+        return new Plan(sql, reads, columns, steps, alternatives, splits, inPlace);
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {

@@ -6,6 +6,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.batch.BatchProtocol.Result;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -82,7 +83,7 @@ public final class LiveScans implements Scans {
         return engine.run(Fragments.over(given, Objects.requireNonNull(live.fragment())), deadline);
     }
 
-    private Start startOf(Cut cut) {
+    Start startOf(Cut cut) {
         for (Start start : starts) {
             if (start.table.id() == cut.tableId()) {
                 return start;

@@ -3,6 +3,7 @@ package io.tidewater.sql.run;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -17,14 +18,17 @@ final class Explanation {
     private static final int MAX_LISTED_VALUES = 10;
 
     private final Inputs inputs;
+    private final Plan plan;
     private final List<String> lines = new ArrayList<>();
 
-    private Explanation(Inputs inputs) {
+    private Explanation(Inputs inputs, Plan plan) {
+        this.plan = plan;
         this.inputs = inputs;
     }
 
     static List<String> of(Selects.Planned select) {
-        Explanation explanation = new Explanation(select.inputs());
+        select.adaptUnread();
+        Explanation explanation = new Explanation(select.inputs(), select.plan());
         explanation.lines.add("Coordinator, as a %s query".formatted(select.isLong() ? "long" : "short"));
         explanation.lines.add("  runs: " + select.plan().sql());
         if (select.steps().isPresent()) {
@@ -39,7 +43,10 @@ final class Explanation {
     }
 
     private void describe(Read read, String indent) {
-        lines.add(indent + read.input() + ": " + title(read));
+        Inputs.Parts parts = inputs.partsOf(read).orElse(null);
+        boolean isInPlace = indent.isEmpty() && plan.inPlace().contains(read.input());
+        lines.add(indent + read.input() + ": " + (parts == null ? title(read) : title(parts))
+                + (isInPlace ? ", read in place" : ""));
         String inner = indent + "  ";
         List<Column> fields = switch (read) {
             case Read.Scan scan -> scan.fields();
@@ -56,6 +63,11 @@ final class Explanation {
                     .filter(field -> field.fieldId() == filter.fieldId())
                     .forEach(field -> lines.add(inner + "prunes by: " + condition(field, filter)));
         }
+        inputs.narrowing(read).ifPresent(narrowing -> lines.add(inner + "takes its keys from " + narrowing.from()));
+        if (parts != null) {
+            lines.add(inner + "each part runs: " + parts.split().sql());
+            parts.split().reads().forEach(scan -> describe(scan, inner));
+        }
         if (read instanceof Read.Scan scan && scan.fragment() != null) {
             lines.add(inner + "each fragment runs: " + scan.fragment().sql());
             if (pruned.exact() && scan.fragment().rollup() != null) {
@@ -68,6 +80,7 @@ final class Explanation {
         MeteredStream stream = inputs.opened(read);
         if (stream != null) {
             stream.statistics().ifPresent(statistics -> describe(statistics, inner));
+            stream.partsSummary().ifPresent(summary -> lines.add(inner + summary));
             lines.add(inner + "received: %d rows, %d bytes".formatted(stream.rows(), stream.bytes()));
         }
         Inputs.broadcastOf(read).forEach(small -> describe(small, inner));
@@ -90,6 +103,16 @@ final class Explanation {
                                 millis(cold.micros()),
                                 cold.fragments()));
         lines.add(indent + "longest wait: " + statistics.longest().describe());
+    }
+
+    private static String title(Inputs.Parts parts) {
+        return "%d parts, by %s of %s"
+                .formatted(
+                        parts.parts().size(),
+                        parts.parts().getFirst().modulus() > 1 ? "hashes" : "ranges",
+                        parts.split().by().stream()
+                                .map(by -> by.input() + "." + by.column().name())
+                                .collect(Collectors.joining(", ")));
     }
 
     private static String title(Read read) {

@@ -2,7 +2,9 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
 import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
@@ -11,13 +13,25 @@ import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.split.Splits;
+import io.tidewater.scan.task.Part;
+import io.tidewater.scan.task.TableRead;
+import io.tidewater.scan.worker.LocalInputs;
+import io.tidewater.scan.worker.LocalTables;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.plan.Alternatives;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Conditions;
+import io.tidewater.sql.plan.Origin;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Split;
+import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.TableReads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,8 +41,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +56,20 @@ final class Inputs {
     /** Scans that are begun before their turn to be collected. */
     private static final int READ_AHEAD = 4;
 
+    /** A store that takes longer to tell the sizes would be slow to give other nodes the files, too. */
+    private static final long SIZING_MILLIS = 10_000;
+
     /** DuckDB multiplies estimates, which must not overflow. */
     private static final long MAX_ESTIMATED_ROWS = 1L << 32;
 
+    /** The keys to which a scan has been narrowed, and where they came from. */
+    record Narrowing(ColumnFilter keys, String from) {}
+
+    /** A split, and the parts that it has in this run. */
+    record Parts(Split split, List<Part> parts) {}
+
     private final Engine engine;
+    private final Arguments arguments;
     private final Readers readers;
     private final SystemTables systemTables;
     private final RunningQuery query;
@@ -53,6 +79,8 @@ final class Inputs {
     private final Map<String, Input> broadcast = new HashMap<>();
     private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
     private final Map<Read, Pruning.Result> knownFilters = new ConcurrentHashMap<>();
+    private final Map<String, Narrowing> narrowed = new ConcurrentHashMap<>();
+    private final Map<String, Parts> splits = new ConcurrentHashMap<>();
     private volatile Runnable onFetching = () -> {};
 
     Inputs(
@@ -63,6 +91,7 @@ final class Inputs {
             Snapshot snapshot,
             Arguments arguments) {
         this.engine = engine;
+        this.arguments = arguments;
         this.readers = readers;
         this.systemTables = systemTables;
         this.query = query;
@@ -74,6 +103,77 @@ final class Inputs {
     /** For the scans that are opened from now on. */
     void whenFetching(Runnable action) {
         onFetching = action;
+    }
+
+    /**
+     * The plan that suits the sizes of a long query's tables at these cuts.
+     *
+     * @param mayRead whether the small sides of joins are read for that
+     */
+    Plan adapt(Plan plan, long smallRows, boolean mayRead) {
+        Alternatives alternatives = plan.alternatives();
+        Splits runner = readers.splits();
+        if (alternatives == null
+                || runner == null
+                || !query.request().since().isEmpty()
+                || query.request().follow() != null
+                || query.request().changes()) {
+            return plan;
+        }
+        Map<String, Read.Scan> scans = new HashMap<>();
+        plan.reads().stream()
+                .flatMap(read -> Stream.concat(Stream.of(read), broadcastOf(read)))
+                .forEach(read -> {
+                    if (read instanceof Read.Scan scan) {
+                        scans.put(scan.input(), scan);
+                    }
+                });
+        Supplier<SplitCosts> measure = () -> new SplitCosts(
+                runner,
+                scans,
+                scan -> tableRead(scan, null),
+                smallRows,
+                query.deadline().atMostMillis(SIZING_MILLIS));
+        try {
+            if (mayRead) {
+                new DynamicFilters(this, scans, measure.get()::rowsOf, smallRows).apply(alternatives);
+            }
+            if (readers.catalog().isStoreDown()) {
+                return plan;
+            }
+            SplitCosts costs = measure.get();
+            Plan adapted = alternatives
+                    .plan(plan.columns(), costs, arguments, query.deadline())
+                    .orElse(plan);
+            adapted.splits().forEach(split -> splits.put(split.input(), new Parts(split, costs.partsOf(split))));
+            return adapted;
+        } catch (TidewaterException | CompletionException e) {
+            TidewaterException failure = TidewaterException.from(e);
+            // The ordinary plan can do without sizes, and may never reach the rows on which a filter failed here.
+            if (query.failure() != null
+                    || query.deadline().hasPassed()
+                    || !(failure.code().isTransient() || QueryErrors.isDueToSql(failure))) {
+                throw failure;
+            }
+            return plan;
+        }
+    }
+
+    void narrow(Read.Scan scan, ColumnFilter keys, String from) {
+        narrowed.put(scan.input(), new Narrowing(keys, from));
+    }
+
+    Optional<Narrowing> narrowing(Read read) {
+        return Optional.ofNullable(narrowed.get(read.input()));
+    }
+
+    Optional<Parts> partsOf(Read read) {
+        return Optional.ofNullable(splits.get(read.input()));
+    }
+
+    /** A scan's rows, ahead of the statement and apart from its figures. */
+    BatchStream probe(Read.Scan scan) {
+        return query.hold(scan(scan, filters(scan)), BatchStream::close);
     }
 
     /** Collects the tables that the plan broadcasts. False if they turn out to be too large. */
@@ -102,10 +202,13 @@ final class Inputs {
      * choose its order, so all but the largest are collected first.
      */
     Map<String, Input> of(Plan plan, boolean joins) {
-        Read.Scan streamed = joins ? largest(plan.reads()) : null;
+        List<Read> scanned = plan.reads().stream()
+                .filter(read -> !plan.inPlace().contains(read.input()))
+                .toList();
+        Read.Scan streamed = joins ? largest(scanned) : null;
         Map<String, Input> inputs = new HashMap<>();
         Deque<Map.Entry<String, BatchStream>> begun = new ArrayDeque<>();
-        for (Read read : plan.reads()) {
+        for (Read read : scanned) {
             if (streamed != null && read.equals(streamed)) {
                 long rows = Math.min(snapshot.estimatedRows(streamed.table().id()), MAX_ESTIMATED_ROWS);
                 inputs.put(read.input(), new Input.Reopened(read.columns(), opener(read), rows));
@@ -118,8 +221,46 @@ final class Inputs {
                 collect(begun.remove(), inputs);
             }
         }
+        if (!plan.inPlace().isEmpty()) {
+            inputs.putAll(inPlace(plan));
+        }
         begun.forEach(stream -> collect(stream, inputs));
         return inputs;
+    }
+
+    private Map<String, Input> inPlace(Plan plan) {
+        LocalTables tables = Objects.requireNonNull(readers.splits()).tables();
+        LocalInputs local = query.hold(tables.newInputs(query.deadline(), () -> {}), LocalInputs::close);
+        for (Read read : plan.reads()) {
+            if (read instanceof Read.Scan scan && plan.inPlace().contains(scan.input())) {
+                requireUnexpired(scan, filters(scan));
+                local.add(scan.input(), tableRead(scan, null), Part.ALL);
+            }
+        }
+        return local.byName();
+    }
+
+    private TableRead tableRead(Read.Scan scan, @Nullable Column splitBy) {
+        return TableReads.of(
+                (LiveScans) readers.scans(),
+                snapshot.cut(scan.table().id()),
+                scan.fields(),
+                filters(scan).filters(),
+                splitBy);
+    }
+
+    private BatchStream run(Parts planned) {
+        Split split = planned.split();
+        Map<String, Column> keys = split.by().stream().collect(Collectors.toMap(Origin::input, Origin::column));
+        Map<String, TableRead> reads = split.reads().stream()
+                .collect(Collectors.toMap(Read::input, scan -> tableRead(scan, keys.get(scan.input()))));
+        return Objects.requireNonNull(readers.splits())
+                .run(
+                        new Statement(split.sql(), arguments.values(), Map.of()),
+                        reads,
+                        split.columns(),
+                        planned.parts(),
+                        query.deadline());
     }
 
     /** The latest stream of a read, if it has been opened. */
@@ -140,12 +281,19 @@ final class Inputs {
             known = pruning.filters(read.conditions());
             knownFilters.put(read, known);
         }
-        return known;
+        Narrowing narrowing = narrowed.get(read.input());
+        return narrowing == null
+                ? known
+                : new Pruning.Result(
+                        Stream.concat(known.filters().stream(), Stream.of(narrowing.keys()))
+                                .toList(),
+                        known.exact());
     }
 
     /** Whether the plan scans all of a large table, or a span of time that has many bytes. */
     boolean makeLong(Plan plan, ScanCosts costs) {
-        return plan.reads().stream().anyMatch(read -> read instanceof Read.Scan scan && isLong(scan, costs));
+        return !plan.splits().isEmpty()
+                || plan.reads().stream().anyMatch(read -> read instanceof Read.Scan scan && isLong(scan, costs));
     }
 
     private boolean isLong(Read.Scan scan, ScanCosts costs) {
@@ -171,8 +319,9 @@ final class Inputs {
     private Read.@Nullable Scan largest(List<Read> reads) {
         return reads.stream()
                 .flatMap(read -> read instanceof Read.Scan scan ? Stream.of(scan) : Stream.empty())
-                .filter(scan ->
-                        scan.givesRows() && !snapshot.isSmall(scan.table().id()))
+                .filter(scan -> scan.givesRows()
+                        && !LiveScans.isLookup(scan.table(), filters(scan).filters())
+                        && !snapshot.isSmall(scan.table().id()))
                 .max(Comparator.comparingLong(
                         scan -> snapshot.estimatedRows(scan.table().id())))
                 .orElse(null);
@@ -188,9 +337,8 @@ final class Inputs {
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
     Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
-        if (!query.request().at().isEmpty() || query.request().follow() != null) {
-            requireUnexpired(read, pruned);
-        }
+        requireUnexpired(read, pruned);
+        partsOf(read).ifPresent(parts -> parts.split().reads().forEach(scan -> requireUnexpired(scan, filters(scan))));
         return () -> {
             long startNanos = System.nanoTime();
             MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned), startNanos);
@@ -206,6 +354,9 @@ final class Inputs {
      * in a client of 0.2.0, so a cut expires in the same way whichever tier would serve it.
      */
     private void requireUnexpired(Read read, Pruning.Result pruned) {
+        if (query.request().at().isEmpty() && query.request().follow() == null) {
+            return;
+        }
         switch (read) {
             case Read.Scan scan -> requireUnexpired(scan.table(), pruned.filters());
             case Read.Search search -> requireUnexpired(search.table(), pruned.filters());
@@ -247,7 +398,10 @@ final class Inputs {
             case Read.Scan scan -> scan(scan, pruned);
             case Read.Search search -> search(search, pruned);
             case Read.View view -> view(view, pruned);
-            case Read.Internal internal -> systemTables.rows(internal.table(), query.access(), query.deadline());
+            case Read.Internal internal ->
+                partsOf(read)
+                        .map(this::run)
+                        .orElseGet(() -> systemTables.rows(internal.table(), query.access(), query.deadline()));
         };
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.split.SplitResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +42,10 @@ final class MeteredStream implements BatchStream {
 
     Optional<ScanStatistics> statistics() {
         return source instanceof Scans.Result scan ? Optional.of(scan.statistics()) : Optional.empty();
+    }
+
+    Optional<String> partsSummary() {
+        return source instanceof SplitResult parts ? Optional.of(parts.summary()) : Optional.empty();
     }
 
     @Override

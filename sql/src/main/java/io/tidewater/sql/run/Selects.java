@@ -165,7 +165,8 @@ final class Selects {
                     readers.catalog(),
                     scans,
                     new LiveViews(readers.views(), scans),
-                    new LiveSearches(readers.searches(), scans));
+                    new LiveSearches(readers.searches(), scans),
+                    readers.splits());
         }
 
         DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
@@ -245,9 +246,16 @@ final class Selects {
             query.access().requireValid();
             snapshot.renewIfOld();
             query.beginStep(Wait.Cause.OTHER);
+            plan = isLong ? inputs.adapt(plan, smallRows, true) : plan;
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
+                plan = isLong ? inputs.adapt(plan, smallRows, false) : plan;
             }
+        }
+
+        /** For EXPLAIN: takes the plan that a run would, as far as that can be told without reading rows. */
+        void adaptUnread() {
+            plan = !query.isLong() && isLong() ? inputs.adapt(plan, smallRows, false) : plan;
         }
 
         private BatchStream run(String sql, Map<String, Input> named) {

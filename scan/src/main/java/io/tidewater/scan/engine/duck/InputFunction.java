@@ -20,6 +20,7 @@ final class InputFunction {
     static final Handles<Session> SESSIONS = new Handles<>();
     private static final Handles<InputScan> CURSORS = new Handles<>();
     private static final int SLOT_BITS = 20;
+    private static final long ROWS_PER_THREAD = 100_000;
 
     private InputFunction() {}
 
@@ -94,5 +95,8 @@ final class InputFunction {
         }
         int slot = (int) (bound & ((1 << SLOT_BITS) - 1));
         Duck.INIT_SET_INIT_DATA.call(info, CURSORS.hold(new InputScan(relations, slot, projection)), releaseCursor);
+        if (relations.request().isLong()) {
+            Duck.INIT_SET_MAX_THREADS.call(info, 1 + relations.source(slot).estimatedRows() / ROWS_PER_THREAD);
+        }
     }
 }

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One scan of a source, which fills DuckDB's chunks from the node's portions. One thread at a time calls it. */
+/** One scan of a source, which fills DuckDB's chunks from the node's portions. Threads take turns to fill theirs. */
 final class InputScan {
     private final Call call;
     private final int scan;
@@ -39,7 +39,7 @@ final class InputScan {
     }
 
     /** A chunk never spans portions, which also bounds the text in it. */
-    void fill(long chunk) {
+    synchronized void fill(long chunk) {
         int droppedBytes = copyInto(chunk);
         if (droppedBytes > 0) {
             Garbage.dropped(droppedBytes);

@@ -1,0 +1,119 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.core.schema.Identifiers;
+import io.tidewater.sql.plan.Fields.Field;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Functions;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the names of one SELECT block surely mean.
+ *
+ * @param outer the enclosing block, if a name that this one lacks is sure to be looked for there next
+ */
+record BlockNames(
+        Query block, Select select, Fields from, @Nullable BlockNames outer) {
+    /** In WHERE, where a column of an enclosing block may be meant. */
+    Optional<Field> inCondition(Expr expr) {
+        return from.find(expr)
+                .or(() -> outer != null
+                                && expr instanceof Expr.Name(List<String> path)
+                                && !from.mayKnow(path.getFirst())
+                                && !isAlias(path.getFirst())
+                        ? outer.inCondition(expr)
+                        : Optional.empty());
+    }
+
+    boolean isAlias(String word) {
+        return select.items().stream().anyMatch(item -> Identifiers.same(item.name(), word) || renames(item));
+    }
+
+    /** Whether it is a star that can give a name another meaning. */
+    static boolean renames(Item item) {
+        return item.value()
+                .nodes(Expr.Star.class)
+                .anyMatch(star -> star.columns()
+                        || !star.replace().isEmpty()
+                        || !star.rename().isEmpty());
+    }
+
+    Fields outputs() {
+        List<Field> shown = new ArrayList<>();
+        for (Item item : select.items()) {
+            if (item.value() instanceof Expr.Star star
+                    && item.name().isEmpty()
+                    && from.shownBy(star).isPresent()) {
+                shown.addAll(from.shownBy(star).orElseThrow());
+            } else if (mayBeSeveralColumns(item)) {
+                return Fields.UNKNOWN;
+            } else {
+                shown.add(from.find(item.value()).orElse(Field.computed("")).as("", item.columnName()));
+            }
+        }
+        return Fields.ofItems(shown);
+    }
+
+    /** For each step that brings rows together, the columns in which those rows agree. */
+    List<Set<Origin>> keySets() {
+        List<Set<Origin>> sets = new ArrayList<>();
+        if (Aggregation.aggregates(block, select)) {
+            Select.GroupBy groupBy = select.groupBy();
+            sets.add(
+                    groupBy.all()
+                            ? originsOf(outputs().all().stream())
+                            : groupBy.isPlain()
+                                    ? originsOf(groupBy.keys().stream().flatMap(this::keyOrItem))
+                                    : Set.of());
+        }
+        block.expressions().stream()
+                .flatMap(expr -> expr.nodes(Expr.Window.class))
+                .forEach(window ->
+                        sets.add(originsOf(window.partitionBy().stream().flatMap(this::key))));
+        List<Expr> distinctOn = select.distinctOn();
+        if (distinctOn != null) {
+            sets.add(originsOf(
+                    distinctOn.isEmpty()
+                            ? outputs().all().stream()
+                            : distinctOn.stream().flatMap(this::keyOrItem)));
+        }
+        return sets;
+    }
+
+    private Stream<Field> keyOrItem(Expr expr) {
+        OptionalInt place = Exprs.ordinal(expr, select.items().size());
+        return place.isEmpty() || select.items().stream().anyMatch(BlockNames::mayBeSeveralColumns)
+                ? key(expr)
+                : from.find(select.items().get(place.getAsInt()).value()).stream();
+    }
+
+    /** Clauses differ in whether a column or an item of its name comes first, so both must be the same. */
+    private Stream<Field> key(Expr expr) {
+        Optional<Field> column = from.find(expr);
+        boolean isInDoubt = expr instanceof Expr.Name(List<String> path)
+                && path.size() == 1
+                && select.items().stream()
+                        .anyMatch(item -> renames(item)
+                                || (Identifiers.same(item.columnName(), path.getFirst())
+                                        && !from.find(item.value()).equals(column)));
+        return isInDoubt ? Stream.empty() : column.stream();
+    }
+
+    static boolean mayBeSeveralColumns(Item item) {
+        return item.value().contains(node -> node instanceof Expr.Star || Functions.is(node, Functions.Kind.EXPANDING));
+    }
+
+    private static Set<Origin> originsOf(Stream<Field> fields) {
+        return fields.flatMap(field -> Stream.ofNullable(field.origin())).collect(Collectors.toSet());
+    }
+}
