@@ -234,7 +234,10 @@ final class KeyFlow {
         if (!(condition instanceof Expr.Subquery subquery)) {
             return;
         }
-        Block inner = Objects.requireNonNull(blocks.get(subquery.query()));
+        Block inner = blocks.get(subquery.query());
+        if (inner == null) {
+            return;
+        }
         List<Field> shown = inner.result().fields().all();
         Expr value = subquery.value();
         if (value != null && subquery.comparison() == Operator.EQUAL && shown.size() == 1) {
