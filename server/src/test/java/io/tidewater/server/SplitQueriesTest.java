@@ -102,6 +102,12 @@ class SplitQueriesTest {
     }
 
     @Test
+    void aStarInASubqueryReadsOnlyWhatIsUsed() {
+        assertThat(explain("WITH c AS (FROM large) SELECT median(n) FROM (SELECT * FROM c WHERE g > 0) x"))
+                .contains("columns: g, n]");
+    }
+
+    @Test
     void partsReadTheirCutAcrossChangesOfSchemaAndRetention() {
         client.query("CREATE TABLE aging (k INTEGER, day DATE, file_row_number INTEGER) WITH (key = k, time = day)")
                 .close();

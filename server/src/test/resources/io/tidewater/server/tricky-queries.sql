@@ -241,3 +241,17 @@ SELECT count(*) FROM (SELECT w FROM edges GROUP BY w HAVING max(abs(w)) < 2) WHE
 SELECT count(*) FROM (SELECT big FROM edges GROUP BY big HAVING max(big::HUGEINT * big) < 2) WHERE big < 0.12345678901234567890123
 SELECT count(*) FROM (SELECT s FROM edges) WHERE s ~ '[0-9]+' AND s = 10
 WITH numbers AS (SELECT s, n FROM edges GROUP BY s, n HAVING bool_and(s ~ '[0-9]+')) SELECT count(*) FROM numbers WHERE s = n
+
+-- Stars that must keep their columns, and blocks that must not be split
+SELECT count(*) FROM (SELECT DISTINCT * FROM events)
+SELECT id FROM (SELECT * FROM events ORDER BY 4, 1 LIMIT 9)
+SELECT sum(n_1) FROM (SELECT * FROM facts f JOIN events e ON f.k = e.k)
+SELECT sum(b) FROM (SELECT * FROM events) q(a, b)
+WITH c(a, b) AS (FROM events) SELECT sum(b) FROM c
+SELECT count(DISTINCT q) FROM (FROM (FROM events)) q
+SELECT (SELECT max(f.n)) AS n FROM facts f JOIN events e USING (k)
+SELECT count(*) FROM facts f ASOF JOIN (SELECT DISTINCT k FROM events WHERE n = 3) e USING (k)
+SELECT count(*) FROM facts f JOIN facts e ON f.k IS NOT DISTINCT FROM e.k AND f.id = e.id
+SELECT k, count(*) FROM facts f FULL JOIN events e USING (k) GROUP BY k
+SELECT e.k, count(*) FROM facts f LEFT JOIN events e ON f.k = e.k AND e.n = 3 GROUP BY e.k
+SELECT count(*) FROM facts f JOIN (SELECT k, count(*) OVER (ORDER BY k) AS c FROM events) e USING (k) WHERE f.k = 7 AND c > 20

@@ -57,18 +57,18 @@ final class BlockPlanner {
     private final Scope scope;
     private final Mentions mentions;
 
-    private BlockPlanner(Query written, Select writtenSelect, Context context) {
+    private BlockPlanner(Query written, Select writtenSelect, Context context, Predicate<String> isRead) {
         this.context = context;
         filters = new Filters(writtenSelect, context.sources(), context.inferred());
         select = filters.remainder();
         block = written.withBody(select);
         scope = new Scope(List.of(select.from()), context.sources());
-        mentions = new Mentions(block, select);
+        mentions = new Mentions(block, select, isRead);
     }
 
     /** Plans all blocks, the innermost first. */
     static Query plan(Query query, Context context) {
-        return plan(query, context, false);
+        return plan(query, context, false, new ReadColumns(query));
     }
 
     /** Whether the ORDER BY of a set operation names an expression of one of its sides, which must then keep their form. */
@@ -89,22 +89,23 @@ final class BlockPlanner {
                                 || names.contains(key));
     }
 
-    private static Query plan(Query block, Context context, boolean keepsForm) {
+    private static Query plan(Query block, Context context, boolean keepsForm, ReadColumns read) {
         List<Query> fixedSides =
                 block.body() instanceof Query.SetOperation operation && (keepsForm || ordersByExpression(block))
                         ? operation.parts()
                         : List.of();
         return planOwn(
-                block.mapQueries(inner -> plan(inner, context, fixedSides.contains(inner))),
-                keepsForm ? context.withoutPushing() : context);
+                block.mapQueries(inner -> plan(inner, context, fixedSides.contains(inner), read)),
+                keepsForm ? context.withoutPushing() : context,
+                read.of(block));
     }
 
-    private static Query planOwn(Query block, Context context) {
+    private static Query planOwn(Query block, Context context, Predicate<String> isRead) {
         return block.body() instanceof Select select
                         && select.from()
                                 .nodes(Relation.Table.class)
                                 .anyMatch(table -> context.sources().containsKey(table.name()))
-                ? new BlockPlanner(block, select, context).plan()
+                ? new BlockPlanner(block, select, context, isRead).plan()
                 : block;
     }
 
@@ -434,7 +435,7 @@ final class BlockPlanner {
                 .flatMap(condition -> condition.nodes(Expr.Name.class))
                 .anyMatch(name -> name.path().getLast().equals(field.name()));
         List<Column> fields = source.fields().stream()
-                .filter(isTested.or(field -> mentions.mayUse(table, field.name())))
+                .filter(isTested.or(field -> mentions.mayUse(table.alias(), field.name())))
                 .toList();
         return fields.isEmpty() ? List.of(Column.PARTITION) : fields;
     }

@@ -32,11 +32,15 @@ final class ExtraThreads {
     /** One statement's claim, used by the thread that runs it. */
     final class Claim implements AutoCloseable {
         private final long startCpuNanos = CLOCK.getCurrentThreadCpuTime();
+        private final boolean isKnownLarge = InputFunction.BINDING.isBound()
+                && InputFunction.BINDING.get().relations().areLargeAndAtHand();
         private boolean joined;
 
         /** Call it between steps. Time spent waiting for an input does not count. */
         void consider() {
-            if (!joined && count > 0 && CLOCK.getCurrentThreadCpuTime() - startCpuNanos > SOLO_CPU_NANOS) {
+            if (!joined
+                    && count > 0
+                    && (isKnownLarge || CLOCK.getCurrentThreadCpuTime() - startCpuNanos > SOLO_CPU_NANOS)) {
                 joined = true;
                 join();
             }

@@ -18,6 +18,13 @@ record Relations(Request request, Call call) {
         return request.sources().get(slot);
     }
 
+    /** Whether they are a long query's files, with no stream for which threads would have to wait. */
+    boolean areLargeAndAtHand() {
+        return request.isLong()
+                && request.readsFiles()
+                && request.sources().stream().allMatch(Request.Source::isAtHand);
+    }
+
     /** A plain source's columns have their own names, and any other's are numbered. */
     List<String> columnNames(int slot) {
         boolean isPlain = request.relations().stream().anyMatch(relation -> relation.plainSlot() == slot);
