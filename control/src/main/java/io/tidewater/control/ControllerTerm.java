@@ -329,6 +329,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             Member known = before.members().get(nodeId);
             if (known == null || known.state() != member.state() || known.runId() != member.runId()) {
                 LOG.info("Node {} is {}", nodeId, member.state().name().toLowerCase(Locale.ROOT));
+            } else if (known.duty() != member.duty()) {
+                LOG.info(
+                        "The duty of node {} is now {}",
+                        nodeId,
+                        member.duty().name().toLowerCase(Locale.ROOT));
             }
         });
         LockSupport.unpark(keeper);

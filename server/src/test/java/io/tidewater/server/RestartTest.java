@@ -50,6 +50,7 @@ class RestartTest {
             cluster.write(other, "t", "", "{\"k\":1}").ok();
             assertThat(count(cluster, owner)).isEqualTo(2);
             assertThat(cluster.metric(owner, "mirror_scans_total")).isZero();
+            eventually(() -> cluster.metric(other, "peer_answer_micros") > 0);
         }
     }
 

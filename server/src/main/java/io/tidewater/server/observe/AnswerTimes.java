@@ -17,9 +17,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Times probes to a few peers. The controller compares all nodes' figures to find a slow one. See journal/slow-nodes.md. */
 public final class AnswerTimes {
+    private static final Logger LOG = LoggerFactory.getLogger(AnswerTimes.class);
     private static final Method<Empty, Empty> ECHO =
             Method.of(729, "echo", Method.Lane.CONTROL, Empty.class, Empty.class);
 
@@ -28,7 +31,7 @@ public final class AnswerTimes {
 
     private static final int SAMPLES = 12;
     private static final long MEAN_GAP_MILLIS = 200;
-    private static final long TIMEOUT_MILLIS = 1_000;
+    private static final long TIMEOUT_MILLIS = 10_000;
 
     /** A peer whose last answers all took less is asked only once in {@link #PROMPT_GAP_NANOS}. */
     private static final int PROMPT_MICROS = 8_000;
@@ -41,10 +44,18 @@ public final class AnswerTimes {
     /** By run. Owned by the task. */
     private final Map<Long, Peer> peers = new HashMap<>();
 
+    private volatile int slowestMicros;
+
     private AnswerTimes(NodeContext node, Cluster cluster, Consumer<Map<String, Integer>> report) {
         this.node = node;
         this.cluster = cluster;
         this.report = report;
+        node.peers().serve(ECHO, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
+        node.metrics()
+                .gauge(
+                        "peer_answer_micros",
+                        "The answer time of the slowest peer that this node probes, or 0",
+                        () -> slowestMicros);
     }
 
     /** {@code report} gets the microseconds that a third of each peer's last answers took at least. */
@@ -66,13 +77,15 @@ public final class AnswerTimes {
             }
             long now = System.nanoTime();
             boolean prompt = sorted.length == SAMPLES && sorted[SAMPLES - 1] < PROMPT_MICROS;
-            if (peer.probe.isDone() && (!prompt || now - peer.askedNanos >= PROMPT_GAP_NANOS)) {
+            if (!prompt || now - peer.askedNanos >= PROMPT_GAP_NANOS) {
                 peer.askedNanos = now;
-                peer.probe = node.peers()
+                node.peers()
                         .call(member.id(), ECHO, Empty.VALUE, TIMEOUT_MILLIS)
                         .whenComplete((_, failure) -> peer.note(failure == null, System.nanoTime() - now));
             }
         }
+        LOG.debug("Microseconds until the peers answer: {}", micros);
+        slowestMicros = micros.values().stream().reduce(0, Math::max);
         report.accept(micros);
         // A fixed gap could keep step with a CPU quota's period, and always find the peer awake.
         return ThreadLocalRandom.current().nextLong(MEAN_GAP_MILLIS / 2, MEAN_GAP_MILLIS * 3 / 2);
@@ -88,7 +101,7 @@ public final class AnswerTimes {
     }
 
     private static final class Peer {
-        CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
+
         long askedNanos;
         private final Deque<Integer> micros = new ArrayDeque<>();
 
