@@ -131,7 +131,7 @@ final class BacklogCopies {
         PositionRanges backlog =
                 PositionRanges.between(boundary, parts.hotTier().ledPositions(tableId));
         table.waiting = table.waiting.intersect(backlog);
-        boolean hurried = table.hurried;
+        boolean hurried = table.hurried || parts.catalog().isStoreDown();
         table.hurried = false;
         if (table.waiting.isEmpty()) {
             table.waiting = backlog;
