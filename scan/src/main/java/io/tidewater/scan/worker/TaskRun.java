@@ -4,12 +4,14 @@ import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.parquet.FileRead;
+import io.tidewater.columns.parquet.FileSurvey;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -29,7 +31,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
@@ -348,19 +352,24 @@ final class TaskRun {
             footer.verify(file, fields);
             return new Ready(footer, path);
         });
-        List<Path> whole = new ArrayList<>();
-        List<Input.Files> inputs = new ArrayList<>(List.of(new Input.Files(whole, only)));
+        Map<List<Column>, List<Path>> whole = new LinkedHashMap<>();
+        List<Input.Files> inputs = new ArrayList<>();
         for (Ready file : all) {
             Footer footer = file.footer();
             if (file.path() == null && footer.rowCount() > 0) {
                 return OptionalLong.empty();
             } else if (file.path() != null && footer.isWhole()) {
-                whole.add(file.path());
+                whole.computeIfAbsent(FileSurvey.columnsOf(footer), _ -> new ArrayList<>())
+                        .add(file.path());
             } else if (file.path() != null) {
                 inputs.add(new Input.Files(
-                        List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
+                        List.of(file.path()),
+                        only,
+                        new Input.RowSpan(footer.firstRow(), footer.rowCount()),
+                        FileSurvey.columnsOf(footer)));
             }
         }
+        whole.forEach((stored, paths) -> inputs.add(new Input.Files(paths, only, null, stored)));
         long rows = all.stream().mapToLong(file -> file.footer().rowCount()).sum();
         awaitMemory(
                 rows,

@@ -6,7 +6,6 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
-import io.tidewater.scan.batch.BatchProtocol.Result;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
