@@ -6,8 +6,11 @@ import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.Target;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +41,7 @@ public abstract class BenchCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "WORKLOAD",
-            description = "halyard, halyard-burst, large, small, bulk, quiet, or a workload file.")
+            description = "halyard, halyard-burst, large, small, bulk, quiet, dashboard, or a workload file.")
     private String workloadName;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: the workload's.")
@@ -82,6 +85,11 @@ public abstract class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--drop", description = "Drops the run's tables after a sound audit.")
     private boolean drop;
+
+    @Option(
+            names = "--steered",
+            description = "Takes commands from standard input, and ends the load when that ends. bench/scenes uses it.")
+    private boolean steered;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
     private @Nullable Long seed;
@@ -136,6 +144,15 @@ public abstract class BenchCommand implements Callable<Integer> {
             if (warmupSeconds > 0) {
                 warmupRows = run.load(warmupSeconds, isClosedLoop(), line -> log.accept("warm-up " + line))
                         .rows();
+            }
+            if (steered) {
+                Steering steering = new Steering();
+                run.steerBy(steering);
+                Thread.ofPlatform()
+                        .name("steering")
+                        .daemon()
+                        .start(() -> steering.obey(
+                                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), log));
             }
             report = new Report(
                     run.load(seconds != null ? seconds : workload.seconds(), isClosedLoop(), log),

@@ -89,7 +89,7 @@ final class Readers {
         long first = board.startNanos + Math.min(period, board.endNanos - board.startNanos) / 2;
         AtomicReference<@Nullable WriteAck> latest =
                 requireNonNull(paces.get(load)).latest();
-        for (long due = first; due < board.endNanos; due += period) {
+        for (long due = first; due < board.endNanos; due += periodNanos(question.spec())) {
             Timeline.sleepUntil(due);
             start(load, question, question.anySubject(random), latest.get(), due);
         }
@@ -101,27 +101,30 @@ final class Readers {
     }
 
     /** Reads that found no batch to follow stay due for a second, so the rate holds when batches are uneven. */
-    private static boolean claim(AtomicLong next, ReadSpec read, long dueNanos) {
+    private boolean claim(AtomicLong next, ReadSpec read, long dueNanos) {
         long due = next.get();
         return due <= dueNanos
                 && next.compareAndSet(due, Math.max(due, dueNanos - Timeline.SECOND_NANOS) + periodNanos(read));
     }
 
-    private static long periodNanos(ReadSpec read) {
-        return (long) (Timeline.SECOND_NANOS / read.perSecond());
+    private long periodNanos(ReadSpec read) {
+        return (long) (Timeline.SECOND_NANOS / board.rateOf(read));
     }
 
     private void start(TableLoad load, Question question, long subject, @Nullable WriteAck after, long dueNanos) {
         String name = question.spec().name();
         if (!room.tryAcquire()) {
-            board.fail(name, new TidewaterException(ErrorCode.OVERLOADED, "Too many earlier reads are still open"));
+            board.fail(
+                    name,
+                    dueNanos,
+                    new TidewaterException(ErrorCode.OVERLOADED, "Too many earlier reads are still open"));
             return;
         }
         Thread.startVirtualThread(() -> {
             try {
                 read(load, question, subject, after, dueNanos);
             } catch (RuntimeException | InterruptedException e) {
-                board.fail(name, e);
+                board.fail(name, dueNanos, e);
             } finally {
                 room.release();
             }

@@ -60,6 +60,7 @@ final class Run implements AutoCloseable {
     private final List<TableLoad> loads = new ArrayList<>();
     private final List<Source> sources = new ArrayList<>();
     private Workload workload;
+    private @Nullable Steering steering;
 
     /** The workload is this shard's share. With {@code giveUp}, a batch that is not written in that time is dropped. */
     Run(
@@ -99,6 +100,11 @@ final class Run implements AutoCloseable {
 
     Verdict verdict() {
         return verdict;
+    }
+
+    /** For the loads from now on. */
+    void steerBy(Steering given) {
+        steering = given;
     }
 
     /** Creates the tables, draws their values and connects the producers. */
@@ -152,6 +158,9 @@ final class Run implements AutoCloseable {
         ServerUsage usage = new ServerUsage(client);
         usage.sample();
         Scoreboard board = new Scoreboard(workload, Timeline.now() + LEAD_IN_NANOS, seconds, log);
+        if (steering != null) {
+            board.steerBy(steering);
+        }
         Readers readers = new Readers(client, loads, board);
         Monitor monitor = new Monitor(board, usage);
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What is measured during one stretch of load. Any thread may call. */
 final class Scoreboard {
@@ -27,7 +28,9 @@ final class Scoreboard {
     private static final long TREND_TOLERANCE_NANOS = 5 * Timeline.SECOND_NANOS;
 
     final long startNanos;
-    final long endNanos;
+    /** Only a {@link Steering} changes it. */
+    volatile long endNanos;
+
     final LongAdder rows = new LongAdder();
     /** Rows that were due, but that the generator had no room to send in time. */
     final LongAdder unsentRows = new LongAdder();
@@ -41,6 +44,7 @@ final class Scoreboard {
 
     private final AtomicLong recentStallNanos = new AtomicLong();
     private final Consumer<String> log;
+    private volatile @Nullable Steering steering;
     private final Map<String, Latency> latencies = new LinkedHashMap<>();
     private final AtomicLongArray worstDurableLagByThird = new AtomicLongArray(3);
 
@@ -70,6 +74,16 @@ final class Scoreboard {
         return level == Level.DURABLE ? "durable_ack" : ACK;
     }
 
+    void steerBy(Steering given) {
+        steering = given;
+        given.whenEnded().thenRun(() -> endNanos = Math.max(startNanos + 1, Timeline.now()));
+    }
+
+    double rateOf(ReadSpec read) {
+        Steering given = steering;
+        return given == null ? read.perSecond() : given.rateOf(read.name(), read.perSecond());
+    }
+
     /** In the order of the report. */
     Map<String, Latency> latencies() {
         return latencies;
@@ -78,9 +92,11 @@ final class Scoreboard {
     /** Times an operation that has just ended from when it was due. */
     void succeed(String name, long dueNanos) {
         latency(name).record(Timeline.now() - dueNanos);
+        note(name, dueNanos, Timeline.now() - dueNanos, false);
     }
 
-    void fail(String name, Throwable failure) {
+    void fail(String name, long dueNanos, Throwable failure) {
+        note(name, dueNanos, Timeline.now() - dueNanos, true);
         if (latency(name).fail() <= FAILURES_TOLD) {
             TidewaterException known = TidewaterException.from(failure);
             log.accept("Failed: %s: %s: %s".formatted(name, known.code(), known.getMessage()));
@@ -101,6 +117,7 @@ final class Scoreboard {
 
     void recordLag(String stage, long atNanos, long lagNanos) {
         latency(kindOf(stage) + "_lag").record(lagNanos);
+        note(kindOf(stage) + "_lag", atNanos, lagNanos, false);
         if (stage.equals(Level.DURABLE.label())) {
             int third = Math.clamp(3 * (atNanos - startNanos) / (endNanos - startNanos), 0, 2);
             worstDurableLagByThird.accumulateAndGet(third, lagNanos, Math::max);
@@ -110,6 +127,13 @@ final class Scoreboard {
     boolean durableLagGrew() {
         return endNanos - startNanos >= SHORTEST_TREND_NANOS
                 && worstDurableLagByThird.get(2) > worstDurableLagByThird.get(1) + TREND_TOLERANCE_NANOS;
+    }
+
+    private void note(String name, long dueNanos, long tookNanos, boolean failed) {
+        Steering given = steering;
+        if (given != null) {
+            given.record(name, dueNanos, tookNanos, failed);
+        }
     }
 
     private Latency latency(String name) {

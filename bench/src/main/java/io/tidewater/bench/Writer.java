@@ -99,7 +99,7 @@ final class Writer {
             board.givenUpRows.add(count);
             load.ledger().withdraw(receipt);
         } else {
-            board.fail(Scoreboard.nameOfAcks(level), failure);
+            board.fail(Scoreboard.nameOfAcks(level), Timeline.now(), failure);
             load.ledger().fail(receipt);
         }
     }

@@ -46,7 +46,7 @@ public final class Question {
         this.read = read;
         this.shard = shard;
         unit = switch (read.kind()) {
-            case KEY, RECENT -> SECOND_MICROS;
+            case KEY, LOOKUP, RECENT -> SECOND_MICROS;
             case VIEW, SEARCH -> MINUTE_MICROS;
             case TOTALS -> 1;
         };
@@ -63,6 +63,12 @@ public final class Question {
 
     /** A subject for a read that does not follow a write. */
     public long anySubject(RandomGenerator random) {
+        if (read.kind().isByKey()) {
+            return random.longs(0, table.key().count())
+                    .filter(this::isSampled)
+                    .findFirst()
+                    .orElseThrow();
+        }
         return read.kind() == Kind.RECENT
                 ? 0
                 : firstSampledGroup
@@ -84,7 +90,7 @@ public final class Question {
         String totalsFrom = "count(*), sum(\"%s\") FROM \"%s\"".formatted(table.measure(), table.name());
         String ours = shard.shared() ? " AND " + shard.condition(table) : "";
         return switch (read.kind()) {
-            case KEY ->
+            case KEY, LOOKUP ->
                 Query.of(
                         "SELECT ts, \"%s\" FROM \"%s\" WHERE \"%s\" = $1 AND ts >= $2"
                                 .formatted(table.measure(), table.name(), key),
@@ -113,7 +119,7 @@ public final class Question {
 
     /** Adds a part of an answer. False if a grouped answer repeats a group. */
     boolean summarize(ColumnBatch batch, Totals answer) {
-        if (read.kind() != Kind.KEY) {
+        if (!read.kind().isByKey()) {
             return answer.addGroups(batch, unit);
         }
         ColumnVector times = batch.column(0);
@@ -139,7 +145,7 @@ public final class Question {
     private void collect(Rows rows, int row, Cells cells) {
         long time = rows.timeMicros(row);
         switch (read.kind()) {
-            case KEY -> {
+            case KEY, LOOKUP -> {
                 if (isSampled(rows.key(row))) {
                     cells.add(rows.key(row), time / SECOND_MICROS, rows.measure(row) + time % TIME_MODULUS);
                 }

@@ -15,6 +15,8 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
     public enum Kind {
         /** The rows of one key of a batch, with that batch's token. */
         KEY,
+        /** The same for any key, on a schedule and with the latest token, so it can be far more frequent than batches. */
+        LOOKUP,
         /** One group's rows of the view. */
         VIEW,
         /** Totals for each second, over all keys. */
@@ -23,6 +25,10 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
         SEARCH,
         /** Totals for each key of one group, at the durable watermark. */
         TOTALS;
+
+        public boolean isByKey() {
+            return this == KEY || this == LOOKUP;
+        }
 
         /** Whether a write sets it off, and it is timed from when that write was due. */
         public boolean followsWrite() {
@@ -34,7 +40,7 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
         Rules.requireName(name);
         require(kind != null && perSecond > 0, "a read needs a kind and per_second");
         require(windowSeconds >= 0 && p99Ms >= 0, "times cannot be negative");
-        require(windowSeconds > 0 || (kind != Kind.KEY && kind != Kind.RECENT), "this read needs window_seconds");
+        require(windowSeconds > 0 || (!kind.isByKey() && kind != Kind.RECENT), "this read needs window_seconds");
         require(windowSeconds == 0 || kind != Kind.TOTALS, "totals have no window");
     }
 

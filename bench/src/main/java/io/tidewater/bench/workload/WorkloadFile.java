@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
 
 /** Reads workloads, built in or from a user's file. */
 public final class WorkloadFile {
-    public static final List<String> BUILT_IN = List.of("halyard", "halyard-burst", "large", "small", "bulk", "quiet");
+    public static final List<String> BUILT_IN =
+            List.of("halyard", "halyard-burst", "large", "small", "bulk", "quiet", "dashboard");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -69,7 +69,7 @@ class LedgerTest {
             assertThat(verdict.rightAnswers()).isOne();
 
             String about = switch (kind) {
-                case KEY -> "meter_id = " + subject;
+                case KEY, LOOKUP -> "meter_id = " + subject;
                 case VIEW, TOTALS -> "feeder_id = " + subject;
                 case RECENT -> "true";
                 case SEARCH -> "matches(note, '%s')".formatted(Vocabulary.word((int) subject));
