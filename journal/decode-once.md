@@ -58,3 +58,8 @@ Every third young collection began a marking cycle, with the heap under a third 
 threshold, and nothing is left. Each cycle paused for 17 to 49 ms to unload code, and then made every compiled method pass a barrier. `-XX:-G1UseAdaptiveIHOP` keeps the threshold at 45%.
 
 At an eighth of the burst, a fixed 60% with at most 30% young gave 3 cycles in 150 s, against 14. But while the old generation lay just under the threshold, each large array began a collection of its own.
+
+With 45% and the changes above, at that size, a node completed no cycle in 70 s where it had completed seven in 60, and the collector's workers fell from 3.8% of the samples to 0.4. That run also had the
+log of blocks and more idle cores, so the shares are not ours alone. Cycles are still begun by large arrays and undone, and two of 14 collections still ran out of room. Not tried: a smaller young generation with this threshold.
+
+**None of this was timed by itself in the whole burst, or over a hot tier of 15 s.**
