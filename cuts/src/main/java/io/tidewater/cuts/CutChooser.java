@@ -304,7 +304,9 @@ final class CutChooser {
             Map<String, List<Integer>> byFollower = new HashMap<>();
             for (Integer partition : partitions) {
                 Assignment assignment = table.assignments().get(partition);
-                Optional<String> follower = assignment.activeReplicas().stream()
+                Optional<String> follower = assignment
+                        .readOrder(router.members())
+                        .filter(assignment.activeReplicas()::contains)
                         .filter(node -> !node.equals(leader) && !late.contains(node))
                         .findFirst();
                 if (follower.isEmpty()) {

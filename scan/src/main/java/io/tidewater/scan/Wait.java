@@ -16,7 +16,7 @@ public record Wait(Cause cause, String node, long micros) {
         CUT,
         /** For a place among the running queries. */
         TURN,
-        /** For a trip to leave and come back. The node is the one that answered last. */
+        /** For a batch of reads to start and come back. The node is the one that answered last. */
         TRIP,
         FILE_LIST,
         /** A task's round trip, less the time for which it ran. */

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,6 +90,10 @@ public final class LeaderRouter {
     /** The same for every partition of a table. */
     public CompletableFuture<List<Integer>> askAll(long tableId, Deadline deadline, Round<Integer> round) {
         return new Errand<>(tableId, Integer::intValue, round).start(this::partitionsByLeader, deadline);
+    }
+
+    public Map<String, Member> members() {
+        return cluster.state().members();
     }
 
     /** The error for partitions that gave no answer. */

@@ -71,12 +71,8 @@ public final class ReplicaSelector {
         return byNode;
     }
 
-    /** The leader first, and then the replicas that have caught up. */
     public static Stream<String> runningReplicas(Assignment assignment, Map<String, Member> members) {
-        return Stream.of(List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
-                .flatMap(List::stream)
-                .distinct()
-                .filter(node -> isRunning(members.get(node)));
+        return assignment.readOrder(members).filter(node -> isRunning(members.get(node)));
     }
 
     public static boolean suitsFollowers(PositionRanges hot) {

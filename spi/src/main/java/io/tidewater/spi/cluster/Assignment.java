@@ -1,6 +1,8 @@
 package io.tidewater.spi.cluster;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The newest epoch issued for one partition.
@@ -15,6 +17,19 @@ import java.util.List;
  */
 public record Assignment(
         int epoch, String leader, long leaderRunId, List<String> replicas, List<String> activeReplicas) {
+    /**
+     * The replicas in the order in which reads turn to them: the leader, the active ones that are on duty, the other active ones, and the
+     * rest. Cuts and rows must agree on it, since only the follower that vouched for a position is sure to have its rows.
+     */
+    public Stream<String> readOrder(Map<String, Member> members) {
+        List<String> onDuty = activeReplicas.stream()
+                .filter(node -> members.containsKey(node) && members.get(node).isOnDuty())
+                .toList();
+        return Stream.of(List.of(leader), onDuty, activeReplicas, replicas)
+                .flatMap(List::stream)
+                .distinct();
+    }
+
     public boolean isActive() {
         return replicas.size() == activeReplicas.size() && activeReplicas.containsAll(replicas);
     }

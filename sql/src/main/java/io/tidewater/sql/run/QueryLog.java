@@ -94,10 +94,10 @@ final class QueryLog implements AutoCloseable {
     /**
      * Such statements can come a hundred thousand times a second, so only some are listed.
      *
-     * @param tripEnd if it went by a trip, the node that answered last
+     * @param lastNode if it ran in a batch, the node that answered last
      */
     void noteAnswered(
-            String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String tripEnd) {
+            String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String lastNode) {
         statements.increment();
         shortReadTimes.recordSince(beganNanos);
         if (beganNanos - listedNanos >= LISTING_GAP_NANOS) {
@@ -107,8 +107,8 @@ final class QueryLog implements AutoCloseable {
                     nextId(), request, access, Instant.now().minusNanos(System.nanoTime() - beganNanos), beganNanos);
             query.addTables(List.of(table));
             query.addRows(rows);
-            if (tripEnd != null) {
-                query.noteWait(new Wait(Wait.Cause.TRIP, tripEnd, query.elapsedMicros()));
+            if (lastNode != null) {
+                query.noteWait(new Wait(Wait.Cause.TRIP, lastNode, query.elapsedMicros()));
             }
             query.end(null);
             ended(query);
