@@ -1,5 +1,8 @@
 package io.tidewater.sql.run;
 
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import io.tidewater.sql.statement.Tokens;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShortReadRouter implements ShortReads {
     private static final CompletableFuture<Optional<QueryPage>> DECLINED =
             CompletableFuture.completedFuture(Optional.empty());
+
+    /** A statement in parentheses has none. */
+    private static final Set<String> FIRST_KEYWORDS = Set.of("SELECT", "WITH", "FROM", "");
 
     /** Each asks every leader. */
     private static final int MAX_TOKEN_CHECKS = 16;
@@ -76,16 +82,21 @@ public final class ShortReadRouter implements ShortReads {
             if (plan != null) {
                 return run(plan, written);
             }
-            // Of the other kinds of statement, only this one comes often enough to be worth ruling out here.
-            if (written.sql().stripLeading().regionMatches(true, 0, "insert", 0, 6)) {
-                return DECLINED;
+            if (!mayBeSelect(written.sql())) {
+return DECLINED;
             }
             Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
             plan = plans.find(shape.sql());
             if (plan != null) {
                 return run(plan, shape);
             }
-            return plans.consider(shape, request.readsFreshly()).thenCompose(_ -> run(plans.find(shape.sql()), shape));
+            CompletableFuture<?> planned = plans.consider(shape, request.readsFreshly());
+            if (planned.isDone() || !request.readsFreshly()) {
+                return run(plans.find(shape.sql()), shape);
+            }
+            return planned.thenApply(_ -> true)
+                    .completeOnTimeout(false, request.timeoutMillis() / 2, TimeUnit.MILLISECONDS)
+                    .thenCompose(_ -> run(plans.find(shape.sql()), shape));
         }
 
         private CompletableFuture<Optional<QueryPage>> run(@Nullable CachedPlan plan, Literals statement) {
@@ -183,6 +194,14 @@ public final class ShortReadRouter implements ShortReads {
             plan.routes = routes;
         }
         return routes;
+    }
+
+    private static boolean mayBeSelect(String sql) {
+        try {
+            return FIRST_KEYWORDS.contains(Tokens.firstKeyword(sql));
+        } catch (TidewaterException _) {
+            return false;
+        }
     }
 
     private static void countRefusal(Route route, @Nullable Throwable failure) {
