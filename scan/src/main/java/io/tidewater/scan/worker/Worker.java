@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -130,8 +131,11 @@ public final class Worker implements AutoCloseable {
         });
         try {
             new TaskRun(tools, new Task(new ScanProtocol.TaskId(0), job, hot, files, null, 0), exchange).run();
-        } catch (CompletionException e) {
-            throw TidewaterException.from(e);
+        } catch (CompletionException | TidewaterException e) {
+            // A task that is stopped after its first page ends by throwing.
+            if (first.state() != Future.State.SUCCESS) {
+                throw TidewaterException.from(e);
+            }
         }
         return first.resultNow();
     }
