@@ -79,3 +79,5 @@ The total over rows was repeated, so kept rollups served it.
 - Scans and pieces still each have their own paging, holding back and retries. Trips took their commonest callers, but need them for everything else.
 - A statement that DuckDB must finish, such as one with `avg`, still asks twice.
 - A trip's messages grow with partitions, at 20 bytes each, and its work with the files in its span of time.
+
+Trips have since become [the general path's first round](two-read-paths.md), in which followers do stand in.

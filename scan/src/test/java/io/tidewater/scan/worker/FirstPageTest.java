@@ -1,13 +1,14 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.scan.task.Job;
-import java.util.List;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.scan.task.ScanProtocol;
-import io.tidewater.scan.ScanRequest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class FirstPageTest extends ScanFixture {
     @Test
@@ -22,7 +23,11 @@ class FirstPageTest extends ScanFixture {
                 .map(file -> new ScanProtocol.StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
                 .toList();
 
-        assertThat(node.worker.readFirstPage(job, PositionRanges.EMPTY, files, false, soon())).isEqualTo(ScanProtocol.Page.FETCHING);
-        assertThat(node.worker.readFirstPage(job, PositionRanges.EMPTY, files, true, soon()).batches()).isNotEmpty();
+        assertThat(node.worker.readFirstPage(job, PositionRanges.EMPTY, files, false, soon()))
+                .isEqualTo(ScanProtocol.Page.FETCHING);
+        assertThat(node.worker
+                        .readFirstPage(job, PositionRanges.EMPTY, files, true, soon())
+                        .batches())
+                .isNotEmpty();
     }
 }

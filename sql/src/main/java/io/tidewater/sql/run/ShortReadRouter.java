@@ -1,8 +1,5 @@
 package io.tidewater.sql.run;
 
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.tidewater.sql.statement.Tokens;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -19,13 +16,16 @@ import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.run.ShortReadPath.Answer;
+import io.tidewater.sql.statement.Tokens;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,7 @@ public final class ShortReadRouter implements ShortReads {
                 return run(plan, written);
             }
             if (!mayBeSelect(written.sql())) {
-return DECLINED;
+                return DECLINED;
             }
             Literals shape = Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
             plan = plans.find(shape.sql());
