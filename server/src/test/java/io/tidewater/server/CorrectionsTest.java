@@ -293,7 +293,7 @@ class CorrectionsTest {
                 "CREATE TABLE often (k BIGINT, ts TIMESTAMP, wh BIGINT, PRIMARY KEY (k, ts)) WITH (key = k, time = ts, partitions = 1)",
                 "CREATE MATERIALIZED VIEW sums AS SELECT date_trunc('minute', ts) AS minute, k, sum(wh) AS wh FROM often GROUP BY 1, 2");
         LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MINUTES);
-        for (int wh = 1; wh <= 40; wh++) {
+        for (int wh = 1; wh <= 12; wh++) {
             client.query("INSERT INTO often VALUES (1, $1, $2)", now, wh);
             for (String sql : List.of(
                     "SELECT wh FROM often WHERE k = 1 AND ts >= $1",

@@ -1,5 +1,11 @@
 package io.tidewater.sql.resolve;
 
+import java.util.Map;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -12,25 +18,38 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Makes filters that pass every row that shares its primary key with one of some rows, and few others. One thread uses it. */
+/** Narrows a scan to the rows that share their primary key with one of some rows, and few others. One thread uses it. */
 final class KeyBounds {
     /** The heap that a column's list of values may take. It is sent to every node. */
     private static final long MAX_LIST_BYTES = 1 << 20;
 
     private static final int VALUE_BYTES = 64;
 
+    /** The keys themselves are sent to every node, too. */
+    private static final long MAX_KEY_BYTES = 4 << 20;
+
+    /** The filters pass every combination of these keys' values, but for so few that costs less than DuckDB on each node. */
+    private static final int FEW_KEYS = 256;
+
+    private static final String KEYS = "wanted_keys";
+
     private final List<Bounds> columns;
+    private final List<Column> key;
+
+    /** Null once they are too many. */
+    private @Nullable BatchBuilder keys;
+
     private long rowCount;
 
     KeyBounds(List<Column> key) {
-        columns = key.stream().map(Bounds::new).toList();
+        this.key = key.stream().map(DeadRows::plainlyNamed).toList(); keys = new BatchBuilder(this.key); columns = key.stream().map(Bounds::new).toList();
     }
 
     /** The batch starts with the key's columns. */
     void add(ColumnBatch batch) {
-        rowCount += batch.rowCount();
+        rowCount += batch.rowCount(); if (keys != null && keys.sizeBytes() + batch.sizeBytes() > MAX_KEY_BYTES) { keys = null; }
         for (int index = 0; index < columns.size(); index++) {
-            columns.get(index).add(batch.column(index));
+            columns.get(index).add(batch.column(index)); if (keys != null) { keys.column(index).addRows(batch.column(index), 0, batch.rowCount()); }
         }
     }
 
@@ -41,6 +60,16 @@ final class KeyBounds {
     /** It takes at least one row. */
     List<ColumnFilter> filters() {
         return columns.stream().flatMap(bounds -> bounds.filter().stream()).toList();
+    }
+
+    /** What leaves out the other keys that the filters pass, where the rows are. Null if that is not worth it. Call it once. */
+    ScanRequest.@Nullable Fragment semiJoin() {
+        if (keys == null || rowCount <= FEW_KEYS) {
+            return null;
+        }
+        String sql = "FROM %s SEMI JOIN %s USING (%s)".formatted(DeadRows.STORED, KEYS, Fragments.namesOf(key));
+        Input wanted = new Input.Batches(Results.columnsOf(key), List.of(keys.build()));
+        return new ScanRequest.Fragment(DeadRows.STORED, new Statement(sql, List.of(), Map.of(KEYS, wanted)), null, true);
     }
 
     private static final class Bounds {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.resolve;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -110,38 +111,41 @@ final class ResolvingScan implements Scans.Result {
     /** The work starts with the first read, so that whoever holds this scan can cancel all of it. */
     private BatchStream result() {
         if (result == null) {
-            result = keyFilters().map(this::resolve).orElseGet(() -> finish(List.of()));
+            result = start();
         }
         return result;
     }
 
-    /** Empty if no row is wanted. */
-    private Optional<List<ColumnFilter>> keyFilters() {
+    private BatchStream start() {
         List<ColumnFilter> filters = new ArrayList<>(dead.onKey(request.filters()));
         if (candidates == null) {
-            return Optional.of(filters);
+            return resolve(filters, null);
         }
         KeyBounds bounds = new KeyBounds(dead.key());
         try (BatchStream rows = own(candidates.open(dead.key()))) {
-            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+            for (ColumnBatch batch = rows.next(); batch != null; batch = areTooMany(bounds) ? null : rows.next()) {
                 bounds.add(batch);
-                // However many rows are new, their times spare a read of all history.
-                if (dead.added() == null && bounds.rowCount() > MAX_CANDIDATES) {
-                    return Optional.of(filters);
-                }
             }
         }
         if (bounds.rowCount() == 0) {
-            return Optional.empty();
+            return finish(List.of());
+        }
+        if (areTooMany(bounds)) {
+            return resolve(filters, null);
         }
         filters.addAll(bounds.filters());
-        return Optional.of(filters);
+        return resolve(filters, bounds.semiJoin());
     }
 
-    private BatchStream resolve(List<ColumnFilter> filters) {
+    /** However many rows are new, their times spare a read of all history. */
+    private boolean areTooMany(KeyBounds candidateKeys) {
+        return dead.added() == null && candidateKeys.rowCount() > MAX_CANDIDATES;
+    }
+
+    private BatchStream resolve(List<ColumnFilter> filters, ScanRequest.@Nullable Fragment semiJoin) {
         List<Column> columns = dead.storedColumns(request.columns());
         Supplier<BatchStream> open = () -> own(
-                stored.scan(new ScanRequest(request.cut(), null, columns, filters, null, request.isLong()), deadline));
+                stored.scan(new ScanRequest(request.cut(), null, columns, filters, semiJoin, request.isLong()), deadline));
         BatchStream rows = open.get();
         List<ColumnBatch> first = new ArrayList<>();
         for (long bytes = 0;
@@ -172,6 +176,13 @@ final class ResolvingScan implements Scans.Result {
         ScanRequest.Fragment fragment = request.fragment();
         if (fragment == null) {
             return new AtHand(columns, live.iterator());
+        }
+        List<ColumnBatch> given = new ArrayList<>();
+        RowFilter inJava = new RowFilter(request.columns(), request.filters(), request.columns(), given::add);
+        if ((fragment.rollup() != null && inJava.rollUp(fragment.rollup())) || (fragment.top() != null && inJava.keepTop(fragment.top()))) {
+            live.forEach(inJava::add);
+            inJava.flush();
+            return new AtHand(Results.columnsOf(fragment.rollup() != null ? fragment.rollup().resultColumns() : Objects.requireNonNull(fragment.top()).columns()), given.iterator());
         }
         return run(Fragments.over(new Input.Batches(columns, live), fragment));
     }
