@@ -151,15 +151,13 @@ public final class DeadRows {
 
     /** A SELECT of the live rows, or of the changes. It has all its inputs but {@link #STORED}. */
     Statement select(List<Column> wanted) {
-        String wasWritten = "(%s <= b0)".formatted(nameOf(Column.POSITION));
+        String wasWritten = isWithin(0);
         String change = "(%s)::INTEGER".formatted(isLive(List.of(), deletions.size()));
         if (added != null) {
             change += " - (%s AND %s)::INTEGER".formatted(wasWritten, isLive(List.of(wasWritten), earlierDeletions));
         }
         boolean hasBoundaries = added != null || hasDeletions();
-        String rows = hasBoundaries
-                ? "%s JOIN %s ON %s = partition_id".formatted(STORED, BOUNDARIES, nameOf(Column.PARTITION))
-                : STORED;
+        String rows = hasBoundaries ? withBoundaries() : STORED;
         return new Statement(
                 "SELECT %s FROM %s WHERE change <> 0"
                                 .formatted(
@@ -168,6 +166,17 @@ public final class DeadRows {
                         + BARRIER,
                 List.of(),
                 hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());
+    }
+
+    /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */
+    private String withBoundaries() {
+        return IntStream.rangeClosed(0, deletions.size())
+                .mapToObj("list(b%1$d ORDER BY partition_id) AS b%1$d"::formatted)
+                .collect(Collectors.joining(", ", STORED + " CROSS JOIN (SELECT ", " FROM " + BOUNDARIES + ")"));
+    }
+
+    private static String isWithin(int boundary) {
+        return "(%s <= b%d[%s + 1])".formatted(nameOf(Column.POSITION), boundary, nameOf(Column.PARTITION));
     }
 
     /** Whether a row is the first of those that agree with it in the key and in these expressions, and outlives so many deletions. */
@@ -181,7 +190,7 @@ public final class DeadRows {
      * key's winner from the first deletion that saw it up to the first that saw a higher one.
      */
     private String withHiddenBy(String stored) {
-        String rows = with(first(number -> "%s <= b%d".formatted(nameOf(Column.POSITION), number)), "seen_by", stored);
+        String rows = with(first(DeadRows::isWithin), "seen_by", stored);
         rows = with(
                 key.isEmpty()
                         ? Integer.toString(deletions.size() + 1)

@@ -1,19 +1,19 @@
 package io.tidewater.sql.resolve;
 
-import java.util.Map;
-import io.tidewater.scan.engine.Statement;
-import io.tidewater.scan.engine.Results;
-import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.ScanRequest;
-import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +42,22 @@ final class KeyBounds {
     private long rowCount;
 
     KeyBounds(List<Column> key) {
-        this.key = key.stream().map(DeadRows::plainlyNamed).toList(); keys = new BatchBuilder(this.key); columns = key.stream().map(Bounds::new).toList();
+        this.key = key.stream().map(DeadRows::plainlyNamed).toList();
+        keys = new BatchBuilder(this.key);
+        columns = key.stream().map(Bounds::new).toList();
     }
 
     /** The batch starts with the key's columns. */
     void add(ColumnBatch batch) {
-        rowCount += batch.rowCount(); if (keys != null && keys.sizeBytes() + batch.sizeBytes() > MAX_KEY_BYTES) { keys = null; }
+        rowCount += batch.rowCount();
+        if (keys != null && keys.sizeBytes() + batch.sizeBytes() > MAX_KEY_BYTES) {
+            keys = null;
+        }
         for (int index = 0; index < columns.size(); index++) {
-            columns.get(index).add(batch.column(index)); if (keys != null) { keys.column(index).addRows(batch.column(index), 0, batch.rowCount()); }
+            columns.get(index).add(batch.column(index));
+            if (keys != null) {
+                keys.column(index).addRows(batch.column(index), 0, batch.rowCount());
+            }
         }
     }
 
@@ -69,7 +77,8 @@ final class KeyBounds {
         }
         String sql = "FROM %s SEMI JOIN %s USING (%s)".formatted(DeadRows.STORED, KEYS, Fragments.namesOf(key));
         Input wanted = new Input.Batches(Results.columnsOf(key), List.of(keys.build()));
-        return new ScanRequest.Fragment(DeadRows.STORED, new Statement(sql, List.of(), Map.of(KEYS, wanted)), null, true);
+        return new ScanRequest.Fragment(
+                DeadRows.STORED, new Statement(sql, List.of(), Map.of(KEYS, wanted)), null, true);
     }
 
     private static final class Bounds {

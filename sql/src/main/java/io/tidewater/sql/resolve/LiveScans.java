@@ -108,7 +108,7 @@ public final class LiveScans implements Scans {
     }
 
     /** Without a primary key no row depends on another, so the work stays where the rows are. */
-    private static ScanRequest rowByRow(ScanRequest request, DeadRows dead) {
+    private ScanRequest rowByRow(ScanRequest request, DeadRows dead) {
         Statement rows = dead.select(request.columns());
         ScanRequest.Fragment last = request.fragment();
         ScanRequest.Fragment both = last == null
@@ -123,11 +123,24 @@ public final class LiveScans implements Scans {
                         last.enoughRows());
         return new ScanRequest(
                 request.cut(),
-                dead.hasNewDeletions() ? null : request.only(),
+                rangesOf(request, dead),
                 dead.storedColumns(request.columns()),
                 onStored(request.filters()),
                 both,
                 request.isLong());
+    }
+
+    /** Given ranges, a worker picks the rows that have named values before DuckDB sees any, which spares them the deletions' tests. */
+    private @Nullable PositionRanges rangesOf(ScanRequest request, DeadRows dead) {
+        if (request.only() != null && !dead.hasNewDeletions()) {
+            return request.only();
+        }
+        boolean namesValues =
+                request.filters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
+        // It does so for a lookup anyway.
+        return namesValues && !isLookup(startOf(request.cut()).table, request.filters())
+                ? PositionRanges.upTo(request.cut().positions())
+                : null;
     }
 
     static List<ColumnFilter> onStored(List<ColumnFilter> filters) {

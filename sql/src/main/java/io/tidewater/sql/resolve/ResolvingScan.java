@@ -22,7 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -144,8 +143,8 @@ final class ResolvingScan implements Scans.Result {
 
     private BatchStream resolve(List<ColumnFilter> filters, ScanRequest.@Nullable Fragment semiJoin) {
         List<Column> columns = dead.storedColumns(request.columns());
-        Supplier<BatchStream> open = () -> own(
-                stored.scan(new ScanRequest(request.cut(), null, columns, filters, semiJoin, request.isLong()), deadline));
+        Supplier<BatchStream> open = () -> own(stored.scan(
+                new ScanRequest(request.cut(), null, columns, filters, semiJoin, request.isLong()), deadline));
         BatchStream rows = open.get();
         List<ColumnBatch> first = new ArrayList<>();
         for (long bytes = 0;
@@ -179,10 +178,16 @@ final class ResolvingScan implements Scans.Result {
         }
         List<ColumnBatch> given = new ArrayList<>();
         RowFilter inJava = new RowFilter(request.columns(), request.filters(), request.columns(), given::add);
-        if ((fragment.rollup() != null && inJava.rollUp(fragment.rollup())) || (fragment.top() != null && inJava.keepTop(fragment.top()))) {
+        if ((fragment.rollup() != null && inJava.rollUp(fragment.rollup()))
+                || (fragment.top() != null && inJava.keepTop(fragment.top()))) {
             live.forEach(inJava::add);
             inJava.flush();
-            return new AtHand(Results.columnsOf(fragment.rollup() != null ? fragment.rollup().resultColumns() : Objects.requireNonNull(fragment.top()).columns()), given.iterator());
+            return new AtHand(
+                    Results.columnsOf(
+                            fragment.rollup() != null
+                                    ? fragment.rollup().resultColumns()
+                                    : Objects.requireNonNull(fragment.top()).columns()),
+                    given.iterator());
         }
         return run(Fragments.over(new Input.Batches(columns, live), fragment));
     }
