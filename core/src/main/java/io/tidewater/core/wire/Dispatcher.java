@@ -218,7 +218,14 @@ public final class Dispatcher<C> {
                         && home != null
                         && hello.lane() == Method.Lane.LOG
                         && gainsByOneLoop(context.channel())) {
-                    welcomeOn(home.forProducers(), context);
+                    var polled = Network.polled;
+                    if (polled != null) {
+                        context.deregister().addListener(_ -> polled.register(context.channel()).addListener(_ -> welcome(context)));
+                    } else if (Network.PRODUCERS.equals("spread")) {
+                        welcome(context);
+                    } else {
+                        welcomeOn(home.forProducers(), context);
+                    }
                     return;
                 }
             }
