@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.core.wire.Network;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
@@ -74,7 +73,7 @@ final class LogThread implements Executor {
 
     LogThread(EventExecutor loop, long minLingerMicros, long maxLingerMicros) {
         this.loop = loop;
-        this.linger = new Linger(Network.PRODUCERS.equals("log") ? 1_000 : minLingerMicros, maxLingerMicros, tickAtNanos);
+        this.linger = new Linger(minLingerMicros, maxLingerMicros, tickAtNanos);
     }
 
     /** For the log's thread. */
@@ -205,12 +204,6 @@ final class LogThread implements Executor {
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
-            if (Network.PRODUCERS.equals("log")) {
-                if (Network.polled == null) {
-                    Network.startPolled();
-                }
-                Network.polled.runNow();
-            }
             long waitingBytes = queuedBytes.get();
             runSome(writes, linger::noteWrite);
             linger.endRound();
@@ -224,9 +217,6 @@ final class LogThread implements Executor {
             node.tick();
         }
         node.finishTurn(now - syncByNanos(now) < 0);
-        if (Network.polled != null) {
-            Network.polled.runNonBlockingTasks(0);
-        }
         if (!node.awaitsSync()) {
             syncWanted = false;
         } else if (!syncWanted) {

@@ -218,14 +218,7 @@ public final class Dispatcher<C> {
                         && home != null
                         && hello.lane() == Method.Lane.LOG
                         && gainsByOneLoop(context.channel())) {
-                    var polled = Network.polled;
-                    if (polled != null) {
-                        context.deregister().addListener(_ -> polled.register(context.channel()).addListener(_ -> welcome(context)));
-                    } else if (Network.PRODUCERS.equals("spread")) {
-                        welcome(context);
-                    } else {
-                        welcomeOn(home.forProducers(), context);
-                    }
+                    welcomeOn(home.forProducers(), context);
                     return;
                 }
             }

@@ -60,15 +60,6 @@ public final class Network implements AutoCloseable {
     private static final int MAX_READS_IN_A_ROW = 2;
     private static final int UNPACED = 0;
 
-    /** An experiment: "spread", "one" or "log". */
-    public static final String PRODUCERS = System.getenv().getOrDefault("PRODUCER_TRIAL", "one");
-
-    public static volatile io.netty.channel.@Nullable ManualIoEventLoop polled;
-
-    public static void startPolled() {
-        polled = new io.netty.channel.ManualIoEventLoop(Thread.currentThread(), EpollIoHandler.newFactory());
-    }
-
     private final boolean epoll = Epoll.isAvailable();
     private final NameLookups names = new NameLookups(InetAddress::getAllByName);
     private final EventLoopGroup loops;
