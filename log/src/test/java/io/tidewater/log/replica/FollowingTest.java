@@ -12,6 +12,7 @@ import io.tidewater.log.wal.Block;
 import io.tidewater.log.wal.Wal;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -65,13 +66,35 @@ class FollowingTest {
         assertThatThrownBy(() -> leader.wal.block(from, leader.wal.end())).hasMessageContaining("checksum");
     }
 
+    @Test
+    void trimmingMovesRecordsThatAreNotIndexedYet() {
+        follower.replica.learnDurable(follower.replica.last());
+        follower.follow(leader.write(1));
+        follower.wal.startIncarnation(follower.wal.incarnation());
+        follower.follow(leader.write(1));
+        Trimmer trimmer = new Trimmer(follower.wal, follower.backlog, 1 << 30, 0, 1 << 10);
+
+        for (int step = 0; step < 2; step++) {
+            trimmer.step(List.of(follower.replica));
+            follower.wal.sync();
+            follower.scheduler.runFor(100);
+        }
+
+        assertThat(follower.wal.oldestClosedSegment()).isZero();
+        assertThat(follower.replica.read(2).sequence()).isZero();
+    }
+
     private static final class Log {
+        final Scheduler scheduler = new Scheduler(1);
+        final Backlog backlog = new Backlog(10_000, new ProducerBudget(1_000, 4_096));
         final Wal wal;
         final Replica replica;
 
         Log(int seed) {
-            wal = new Wal(new SimDisk(new Scheduler(seed)), 1 << 20, new SplittableRandom(seed));
-            replica = new Replica(new PartitionId(1, 0), wal, new Backlog(10_000, new ProducerBudget(1_000, 4_096)));
+            SimDisk disk = new SimDisk(scheduler);
+            disk.attach(Runnable::run);
+            wal = new Wal(disk, 1 << 20, new SplittableRandom(seed));
+            replica = new Replica(new PartitionId(1, 0), wal, backlog);
             replica.installReceived();
             replica.append(LogRecord.Kind.START, Position.of(1, 0), LogRecord.Origin.NOBODY, Wal.NO_BYTES);
         }

@@ -35,7 +35,7 @@ public final class SimDisk implements Disk {
     }
 
     /** Background work runs as a step of this process, and is lost with it. */
-    void attach(Consumer<Runnable> steps) {
+    public void attach(Consumer<Runnable> steps) {
         process = steps;
     }
 
