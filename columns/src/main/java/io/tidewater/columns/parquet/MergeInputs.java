@@ -115,6 +115,7 @@ final class MergeInputs implements AutoCloseable {
                 runs.stream().mapToInt(PageRun::rowCount).sum(),
                 pages.stream().mapToLong(Page::encodedBytes).sum(),
                 heapBytes,
+ Days.NONE,
                 () -> (fieldId, into, afterPart) -> {
                     for (PageRun run : runs) {
                         decoder.read(run, fieldId, into, afterPart);

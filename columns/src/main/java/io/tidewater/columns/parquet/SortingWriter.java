@@ -202,7 +202,7 @@ final class SortingWriter implements AutoCloseable {
         Column timeColumn = plan.columns().table().timeColumn().orElse(null);
         Removal removal = Removal.of(timeColumn, plan.floors());
         if (timeColumn == null || (plan.filing() == null && removal == null)) {
-            return List.of(new Day(Days.NONE, 0, rows));
+            return List.of(new Day(slice.day(), 0, rows));
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(removal);
         long[] days = daysOf(load(timeColumn), removed);

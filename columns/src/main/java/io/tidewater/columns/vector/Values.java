@@ -96,11 +96,16 @@ public final class Values {
     }
 
     public int compareSpans(long left, long right) {
+        return compareSpans(left, this, right);
+    }
+
+    /** The right one is a span of another column. */
+    public int compareSpans(long left, Values other, long right) {
         return Arrays.compareUnsigned(
                 heap.array,
                 offsetOf(left),
                 offsetOf(left) + lengthOf(left),
-                heap.array,
+                other.heap.array,
                 offsetOf(right),
                 offsetOf(right) + lengthOf(right));
     }
@@ -222,10 +227,7 @@ public final class Values {
     }
 
     public void add(int fieldId, ColumnBatch batch, int from, int count) {
-        // Neighbouring batches nearly always have the same columns.
-        boolean same = lastIndex >= 0 && lastIndex < batch.columnCount() && batch.fieldId(lastIndex) == fieldId;
-        int index = same ? lastIndex : batch.indexOf(fieldId);
-        lastIndex = index;
+        int index = find(fieldId, batch);
         if (index < 0) {
             addNulls(count);
         } else {
@@ -257,6 +259,79 @@ public final class Values {
             markNulls(source, from, first);
         }
         convert(source.type(), first);
+    }
+
+    /** Adds the field's values in those rows of a hot batch that {@code picks} lists from a place on. */
+    public void add(int fieldId, HotBatch rows, int[] picks, int from, int count) {
+        ColumnBatch batch = rows.batch();
+        if (fieldId == Column.PARTITION.fieldId()) {
+            int first = grow(count);
+            Arrays.fill(words, first, size, rows.partition());
+        } else if (fieldId == Column.POSITION.fieldId()) {
+            for (int first = grow(count), at = 0; at < count; at++) {
+                words[first + at] = rows.firstPosition() + picks[from + at];
+            }
+        } else if (find(fieldId, batch) < 0) {
+            addNulls(count);
+        } else {
+            add(batch.column(lastIndex), picks, from, count);
+            requireFit(_ -> true);
+        }
+    }
+
+    private void add(ColumnVector source, int[] picks, int from, int count) {
+        int width = source.type().widthBytes();
+        int first = grow(count);
+        MemorySegment bytes = source.bytes();
+        long offset = source.valuesOffset();
+        switch (width) {
+            case 8 -> {
+                for (int at = 0; at < count; at++) {
+                    words[first + at] = bytes.get(ColumnBatch.LONG, offset + 8L * picks[from + at]);
+                }
+            }
+            case 4 -> {
+                for (int at = 0; at < count; at++) {
+                    words[first + at] = bytes.get(ColumnBatch.INT, offset + 4L * picks[from + at]);
+                }
+            }
+            default -> {
+                for (int at = 0; at < count; at++) {
+                    words[first + at] = wordAt(source, picks[from + at]);
+                }
+            }
+        }
+        for (int at = 0; source.hasNulls() && at < count; at++) {
+            if (source.isNull(picks[from + at])) {
+                nulls[first + at] = true;
+                words[first + at] = 0;
+                hasNulls = true;
+            }
+        }
+        convert(source.type(), first);
+    }
+
+    private long wordAt(ColumnVector source, int row) {
+        return switch (source.type().widthBytes()) {
+            case 1 -> source.booleanAt(row) ? 1 : 0;
+            case 16 -> store(source.longAt(2 * row + 1), source.longAt(2 * row));
+            default -> {
+                int start = source.intAt(row);
+                int length = source.intAt(row + 1) - start;
+                heap.reserve(length);
+                MemorySegment.copy(
+                        source.bytes(), ValueLayout.JAVA_BYTE, source.dataOffset() + start, heap.array, heap.at, length);
+                heap.at += length;
+                yield span(heap.at - length, length);
+            }
+        };
+    }
+
+    /** Neighbouring batches nearly always have the same columns. */
+    private int find(int fieldId, ColumnBatch batch) {
+        boolean same = lastIndex >= 0 && lastIndex < batch.columnCount() && batch.fieldId(lastIndex) == fieldId;
+        lastIndex = same ? lastIndex : batch.indexOf(fieldId);
+        return lastIndex;
     }
 
     /** Adds some rows of a column of the same type. */

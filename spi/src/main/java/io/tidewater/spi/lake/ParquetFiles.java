@@ -61,6 +61,11 @@ public interface ParquetFiles {
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);
 
+    /** The same, but a day with many rows may get a file of its own. The file of all other rows has no day. */
+    default List<Written> sealByDay(TableDefinition table, HotRows rows) {
+        return List.of(seal(table, rows));
+    }
+
     /**
      * Rewrites files under the table's newest schema, keeping each row's partition and position. It fails with TOO_LARGE if the
      * footers of more than two inputs are too much to hold at once.
