@@ -182,8 +182,13 @@ final class LeaderWaits {
         TableWaits table = of(tableId);
         table.waiters.add(waiter);
         waiter.done().whenComplete((_, _) -> table.waiters.remove(waiter));
-        if (waiter.stage().equals(Stage.DURABLE) && !hasPassed(sources.progress(tableId, Stage.DURABLE), waiter)) {
-            sources.catalog().sealNow(tableId);
+        if (waiter.stage().equals(Stage.DURABLE)) {
+            DerivedStages.Progress durable = sources.progress(tableId, Stage.DURABLE);
+            for (Token.Mark mark : waiter.marks()) {
+                if (durable == null || durable.positions()[mark.partition()] < mark.position()) {
+                    sources.catalog().sealNow(tableId, mark.partition());
+                }
+            }
             if (!hasPassed(sources.progress(tableId, Stage.DURABLE), waiter)) {
                 return; // The version that passes it will wake it.
             }

@@ -122,7 +122,13 @@ final class HandoffSimulation implements SimulatedTable.Surroundings {
                     }
                 }));
             }
-            case 2 -> node.sealer.hurry();
+            case 2 -> {
+                if (which == 0) {
+                    node.sealer.hurry();
+                } else {
+                    node.sealer.hurry(partition);
+                }
+            }
             case 3 -> node.pins.add(node.known);
             case 4 -> node.pins.removeIf(_ -> random.nextBoolean());
             case 5 -> {

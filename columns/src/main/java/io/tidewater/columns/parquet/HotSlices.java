@@ -1,16 +1,20 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.parquet.HotLoader.Part;
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Cuts the rows of a seal into slices: one for each of its {@link Buckets}, or more for one that has turned out too large. */
+/** Cuts the rows of a seal into slices. */
 final class HotSlices {
     /** What the writer's arrays and the loader's take for each row. */
     private static final int ROW_BYTES = 36;
@@ -23,7 +27,7 @@ final class HotSlices {
 
     private static final int PIECE_ROWS = 1 << 16;
 
-    /** A piece takes at most this share of a slice, and buckets leave as much room for what the sample got wrong. */
+    /** A piece takes at most this share of a slice, and ranges of keys leave as much room for what the sample got wrong. */
     private static final int SLACK_DIVISOR = 8;
 
     /** Some rows of a batch. Each is guessed to encode to {@code cellBytes}, and its texts. */
@@ -37,17 +41,19 @@ final class HotSlices {
     private final long maxBytes;
     private final List<Piece> pieces = new ArrayList<>();
     private final BitSet textFields = new BitSet();
-    private long totalRows;
     private long totalBytes;
 
     private HotSlices(List<HotBatch> batches, FileColumns columns, long maxBytes) {
         this.columns = columns;
         this.maxBytes = maxBytes;
         List<Column> stored = columns.ofUser();
-        int[] widths = new int[1 + stored.stream().mapToInt(Column::fieldId).max().orElse(-1)];
+        int[] widths =
+                new int[1 + stored.stream().mapToInt(Column::fieldId).max().orElse(-1)];
         for (Column column : stored) {
             textFields.set(column.fieldId(), column.type().widthBytes() == 0);
-            widths[column.fieldId()] = textFields.get(column.fieldId()) ? 2 * Integer.BYTES : column.type().widthBytes();
+            widths[column.fieldId()] = textFields.get(column.fieldId())
+                    ? 2 * Integer.BYTES
+                    : column.type().widthBytes();
         }
         for (HotBatch rows : batches) {
             ColumnBatch batch = rows.batch();
@@ -62,10 +68,14 @@ final class HotSlices {
     }
 
     /**
-     * Each slice takes at most {@code maxBytes} of heap, unless it is one row. No slice has rows from both sides of {@code sinceMicros}.
+     * Each slice takes at most {@code maxBytes} of heap, unless it is one row.
+     *
+     * @param byKey whether they are to be ranges of keys. That takes a pass over the batches for each, unless batches lie within them
      */
-    static List<Slice> of(List<HotBatch> batches, FileColumns columns, long maxBytes, long sinceMicros, boolean byDay) {
-        return new HotSlices(batches, columns, maxBytes).cut(sinceMicros, byDay);
+    static List<Slice> of(List<HotBatch> batches, FileColumns columns, long maxBytes, boolean byKey) {
+        HotSlices slices = new HotSlices(batches, columns, maxBytes);
+        Column key = columns.table().keyColumn().or(columns.table()::timeColumn).orElse(null);
+        return byKey && key != null && slices.totalBytes > maxBytes ? slices.cutByKey(key) : slices.cutInTurn();
     }
 
     private void add(HotBatch rows, int cellBytes) {
@@ -81,7 +91,6 @@ final class HotSlices {
             add(rows.withRows(middle, rows.toRow()), cellBytes);
         } else if (rows.rowCount() > 0) {
             pieces.add(piece);
-            totalRows += rows.rowCount();
             totalBytes += bytes;
         }
     }
@@ -96,44 +105,40 @@ final class HotSlices {
                         .toList();
     }
 
-    private List<Slice> cut(long sinceMicros, boolean byDay) {
-        Buckets buckets = new Buckets(pieces.stream().map(Piece::rows).toList(), columns);
-        // Buckets take a byte for each row. Very narrow rows are too many for that, and are sliced as they come.
-        if (totalRows <= maxBytes / 4) {
-            columns.table().timeColumn().ifPresent(time -> buckets.splitByTime(time, sinceMicros, byDay));
-            if (totalBytes > maxBytes) {
-                buckets.splitByKey(Math.max(1, (maxBytes - maxBytes / SLACK_DIVISOR) * totalRows / totalBytes));
+    private List<Slice> cutInTurn() {
+        Filling filling = new Filling(Slice.evenLimit(totalBytes, maxBytes));
+        pieces.forEach(piece -> filling.add(piece, Part.whole(piece.rows()), piece.textBytes()));
+        return filling.finish();
+    }
+
+    /** A range that turns out too large becomes several slices. */
+    private List<Slice> cutByKey(Column key) {
+        List<HotBatch> batches = pieces.stream().map(Piece::rows).toList();
+        int count = Math.clamp(Math.ceilDiv(totalBytes, maxBytes - maxBytes / SLACK_DIVISOR), 1, KeyRanges.MAX_COUNT);
+        KeyRanges ranges = new KeyRanges(batches, key, count);
+        List<Filling> fillings =
+                Stream.generate(() -> new Filling(maxBytes)).limit(count).toList();
+        Values keys = new Values(false).reset(key.type());
+        byte[] found = new byte[PIECE_ROWS];
+        Iterator<Piece> next = pieces.iterator();
+        HotLoader.ofWhole(batches, columns).load(key.fieldId(), keys, () -> {
+            Piece piece = next.next();
+            ranges.find(keys, found);
+            if (Arrays.equals(found, 0, keys.size - 1, found, 1, keys.size)) {
+                fillings.get(found[0]).add(piece, Part.whole(piece.rows()), piece.textBytes());
+            } else {
+                share(piece, Arrays.copyOf(found, keys.size), fillings);
             }
-        }
-        List<Filling> fillings = IntStream.range(0, buckets.count())
-                .mapToObj(bucket -> new Filling(buckets.dayOf(bucket)))
-                .toList();
-        int[] counts = new int[fillings.size()];
-        long[] textBytes = new long[fillings.size()];
-        for (int at = 0; at < pieces.size(); at++) {
-            Piece piece = pieces.get(at);
-            HotBatch rows = piece.rows();
-            byte[] ofRows = buckets.ofRows(at);
-            if (ofRows == null) {
-                int bucket = buckets.of(at, 0);
-                fillings.get(bucket).add(piece, new Part(rows, null, bucket, rows.rowCount()), piece.textBytes());
-                continue;
-            }
-            count(piece, ofRows, counts, textBytes);
-            for (int bucket = 0; bucket < counts.length; bucket++) {
-                if (counts[bucket] > 0) {
-                    fillings.get(bucket).add(piece, new Part(rows, ofRows, bucket, counts[bucket]), textBytes[bucket]);
-                    counts[bucket] = 0;
-                    textBytes[bucket] = 0;
-                }
-            }
-        }
+            keys.reset(key.type());
+        });
         return fillings.stream().flatMap(filling -> filling.finish().stream()).toList();
     }
 
-    private void count(Piece piece, byte[] ofRows, int[] counts, long[] textBytes) {
-        for (byte bucket : ofRows) {
-            counts[bucket]++;
+    private void share(Piece piece, byte[] ofRows, List<Filling> fillings) {
+        int[] counts = new int[fillings.size()];
+        long[] textBytes = new long[fillings.size()];
+        for (byte range : ofRows) {
+            counts[range]++;
         }
         int first = piece.rows().fromRow();
         for (ColumnVector text : textsOf(piece.rows().batch())) {
@@ -141,24 +146,41 @@ final class HotSlices {
                 textBytes[ofRows[row]] += text.intAt(first + row + 1) - text.intAt(first + row);
             }
         }
+        for (int range = 0; range < counts.length; range++) {
+            if (counts[range] > 0) {
+                fillings.get(range).add(piece, new Part(piece.rows(), ofRows, range, counts[range]), textBytes[range]);
+            }
+        }
     }
 
-    /** The slices of one bucket. */
+    private Slice.Loader joined(List<HotBatch> batches, long copiedBytes) {
+        List<Column> present = columns.ofUser().stream()
+                .filter(column -> columns.filled().get(column.fieldId())
+                        && !columns.dropped().get(column.fieldId()))
+                .toList();
+        HotLoader joined = HotLoader.ofWhole(TinyBatches.join(batches, present, copiedBytes), columns);
+        return (fieldId, into, afterPart) -> (columns.dropped().get(fieldId)
+                        ? HotLoader.ofWhole(batches, columns)
+                        : joined)
+                .load(fieldId, into, afterPart);
+    }
+
+    /** Slices that are filled one after another. */
     private final class Filling {
-        private final long day;
+        private final long limitBytes;
         private final List<Slice> slices = new ArrayList<>();
         private List<Part> parts = new ArrayList<>();
         private int rowCount;
         private long encodedBytes;
         private long heapBytes;
 
-        Filling(long day) {
-            this.day = day;
+        Filling(long limitBytes) {
+            this.limitBytes = limitBytes;
         }
 
         void add(Piece piece, Part part, long textBytes) {
             long bytes = piece.heapBytes(part.count(), textBytes);
-            if (heapBytes + bytes > maxBytes) {
+            if (heapBytes + bytes > limitBytes) {
                 endSlice();
             }
             parts.add(part);
@@ -174,8 +196,14 @@ final class HotSlices {
 
         private void endSlice() {
             List<Part> taken = parts;
-            if (!taken.isEmpty()) {
-                slices.add(new Slice(rowCount, encodedBytes, heapBytes, day, () -> new HotLoader(taken, columns)));
+            if (taken.stream().anyMatch(part -> part.ranges() != null)) {
+                slices.add(new Slice(rowCount, encodedBytes, heapBytes, () -> new HotLoader(taken, columns)));
+            } else if (!taken.isEmpty()) {
+                List<HotBatch> batches = taken.stream().map(Part::rows).toList();
+                long copiedBytes =
+                        batches.stream().anyMatch(TinyBatches::isTiny) ? Math.min(3 * encodedBytes, maxBytes) : 0;
+                slices.add(
+                        new Slice(rowCount, encodedBytes, heapBytes + copiedBytes, () -> joined(batches, copiedBytes)));
             }
             parts = new ArrayList<>();
             rowCount = 0;

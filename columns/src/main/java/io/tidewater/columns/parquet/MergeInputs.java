@@ -115,7 +115,6 @@ final class MergeInputs implements AutoCloseable {
                 runs.stream().mapToInt(PageRun::rowCount).sum(),
                 pages.stream().mapToLong(Page::encodedBytes).sum(),
                 heapBytes,
- Days.NONE,
                 () -> (fieldId, into, afterPart) -> {
                     for (PageRun run : runs) {
                         decoder.read(run, fieldId, into, afterPart);

@@ -9,9 +9,8 @@ import java.util.function.Supplier;
  *
  * @param encodedBytes about what they take once encoded. The writer does not rely on it
  * @param heapBytes that, with the arrays for sorting and the copies of one column's text
- * @param day under which they are filed, unless their writer splits them. It may be {@link Days#NONE}
  */
-record Slice(int rowCount, long encodedBytes, long heapBytes, long day, Supplier<Loader> open) {
+record Slice(int rowCount, long encodedBytes, long heapBytes, Supplier<Loader> open) {
     /** What the writer's arrays take for each row. */
     static final int ROW_BYTES = 48;
 

@@ -202,11 +202,13 @@ final class SortingWriter implements AutoCloseable {
         Column timeColumn = plan.columns().table().timeColumn().orElse(null);
         Removal removal = Removal.of(timeColumn, plan.floors());
         if (timeColumn == null || (plan.filing() == null && removal == null)) {
-            return List.of(new Day(slice.day(), 0, rows));
+            return List.of(new Day(Days.NONE, 0, rows));
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(removal);
         long[] days = daysOf(load(timeColumn), removed);
-        space.sorter.regroup(space.values, space.order);
+        if (!Arrays.equals(days, 0, rows - 1, days, 1, rows)) {
+            space.sorter.regroup(space.values, space.order);
+        }
         List<Day> found = new ArrayList<>();
         for (int from = 0; from < rows; ) {
             long day = days[from];

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,25 +71,38 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(table, rows, false).getFirst();
+        return seal(table, rows, null, false).getFirst();
     }
 
     @Override
-    public List<Written> sealByDay(TableDefinition table, HotRows rows) {
-        return seal(table, rows, true);
+    public List<Written> sealByDay(TableDefinition table, HotRows rows, boolean inOneOrder) {
+        return seal(
+                table,
+                rows,
+                table.timeColumn()
+                        .map(time -> Days.filingOf(rows.batches(), time))
+                        .orElse(null),
+                inOneOrder);
     }
 
-    private List<Written> seal(TableDefinition table, HotRows rows, boolean byDay) {
+    private List<Written> seal(
+            TableDefinition table, HotRows rows, @Nullable LongUnaryOperator filing, boolean inOneOrder) {
         List<HotBatch> batches = rows.batches();
         FileColumns columns = FileColumns.of(
                 table,
                 fieldsOf(batches),
                 batches.stream().mapToLong(HotBatch::rowCount).sum());
+        // A backfill gets row groups of its own, which queries of recent time can then skip.
         long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
         // Two long seals then leave room in the pool for hurried ones, and for views.
-        List<Slice> slices = HotSlices.of(batches, columns, sliceBytes * 3 / 4, sinceMicros, byDay);
+        long maxBytes = sliceBytes * 3 / 4;
+        List<Slice> slices = new ArrayList<>();
+        batches.stream()
+                .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
+                .values()
+                .forEach(some -> slices.addAll(HotSlices.of(some, columns, maxBytes, inOneOrder)));
         try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, false)) {
-            Plan plan = new Plan(columns, Floors.NONE, null, sliceBytes);
+            Plan plan = new Plan(columns, Floors.NONE, filing, sliceBytes);
             return write(plan, slices, file, pool::forSeal, sealSpaces);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
@@ -206,6 +220,15 @@ public final class TableFiles implements ParquetFiles {
             }
         }
         return fields;
+    }
+
+    private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
+        int index = rows.batch().indexOf(timeFieldId);
+        if (index < 0 || rows.rowCount() == 0) {
+            return false;
+        }
+        ColumnVector times = rows.batch().column(index);
+        return times.type().widthBytes() == 8 && times.longAt(rows.fromRow()) > micros;
     }
 
     private static List<Written> write(

@@ -320,7 +320,12 @@ public final class Values {
                 int length = source.intAt(row + 1) - start;
                 heap.reserve(length);
                 MemorySegment.copy(
-                        source.bytes(), ValueLayout.JAVA_BYTE, source.dataOffset() + start, heap.array, heap.at, length);
+                        source.bytes(),
+                        ValueLayout.JAVA_BYTE,
+                        source.dataOffset() + start,
+                        heap.array,
+                        heap.at,
+                        length);
                 heap.at += length;
                 yield span(heap.at - length, length);
             }

@@ -6,6 +6,7 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.log.LogMark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one node seals one table, and follows each seal to the catalog. It does no I/O and reads no clock. One
+ * Decides when one node seals some partitions of one table, and follows each seal to the catalog. It does no I/O and reads no clock. One
  * thread owns it.
  *
  * <p>Each seal starts where the one before it ends, so several can be on their way. Only the catalog's ends say how a
@@ -39,7 +40,7 @@ public final class SealQueue {
     private static final long NEVER = Long.MAX_VALUE;
 
     /**
-     * The node's backlog: of this table, of all tables (which matters only under pressure), and as a share of its
+     * The node's backlog: of this queue's partitions, of all tables (which matters only under pressure), and as a share of its
      * budget.
      */
     public record Load(long tableBytes, long nodeBytes, double pressure) {}
@@ -50,6 +51,7 @@ public final class SealQueue {
     private static final class Seal {
         final long id;
         final List<Change.Span> spans;
+        final BitSet partitions = new BitSet();
         final long bytes;
         final boolean trickle;
         Change.@Nullable Append uploaded;
@@ -63,6 +65,7 @@ public final class SealQueue {
             this.id = id;
             this.spans = spans;
             this.bytes = bytes;
+            spans.forEach(span -> partitions.set(span.partition()));
         }
     }
 
@@ -71,6 +74,9 @@ public final class SealQueue {
     private long lastId;
     private long round;
     private boolean urgent;
+    /** The last take left rows behind that should not wait anew. */
+    private boolean hasRest;
+
     private boolean trickleDue;
     private long phaseMillis;
     private long rowsSinceMillis = NEVER;
@@ -78,12 +84,20 @@ public final class SealQueue {
     private long pausedUntilMillis;
     private long dueMillis;
     private long takeBytes;
+    private long maxBytes;
+    private long losses;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
         this.lastTakeMillis = nowMillis - PROBE_MILLIS;
         this.pausedUntilMillis = nowMillis;
         this.takeBytes = settings.sealMaxBytes();
+        this.maxBytes = settings.sealMaxBytes();
+    }
+
+    /** Sets the size at which a seal is due, and cut short. */
+    void limitTo(long bytes) {
+        maxBytes = bytes;
     }
 
     /**
@@ -91,7 +105,7 @@ public final class SealQueue {
      * a smaller file, and only seals empty the log.
      */
     public long takeBytes() {
-        return takeBytes;
+        return Math.min(takeBytes, maxBytes);
     }
 
     /** Someone waits for the rows that are replicated now. */
@@ -106,6 +120,22 @@ public final class SealQueue {
 
     public boolean isEmpty() {
         return seals.isEmpty();
+    }
+
+    /** Those of the seals of at least this size. */
+    BitSet partitionsInFlight(long leastBytes) {
+        BitSet partitions = new BitSet();
+        for (Seal seal : seals) {
+            if (seal.bytes >= leastBytes) {
+                partitions.or(seal.partitions);
+            }
+        }
+        return partitions;
+    }
+
+    /** How often seals have failed or been lost. */
+    long losses() {
+        return losses;
     }
 
     /** Seals with lower IDs are done or lost. */
@@ -132,7 +162,7 @@ public final class SealQueue {
         // Under pressure, a table with a small share of the backlog would only make tiny files.
         boolean relieves =
                 waitingBytes >= load.nodeBytes() / MAX_IN_FLIGHT || (seals.isEmpty() && restMillis >= PROBE_MILLIS);
-        if (waitingBytes >= settings.sealMaxBytes() || (load.pressure() >= PRESSURE && relieves)) {
+        if (hasRest || waitingBytes >= maxBytes || (load.pressure() >= PRESSURE && relieves)) {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
@@ -171,11 +201,12 @@ public final class SealQueue {
     }
 
     /** Records what was taken from the log, which may be nothing, and returns the seal's ID. */
-    public long taken(List<Change.Span> spans, long bytes, long nowMillis) {
+    long taken(List<Change.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
         lastTakeMillis = nowMillis;
+        // What is left may never reach the size at which it would be due, or may have waited its time already.
+        hasRest = isCutShort && (bytes < maxBytes / 2 || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis());
         rowsSinceMillis = NEVER;
-        // A take that was cut short by size may have left behind the rows that someone waits for.
-        urgent &= bytes >= settings.sealMaxBytes() / 2;
+        urgent &= isCutShort;
         if (!spans.isEmpty()) {
             seals.add(new Seal(++lastId, spans, bytes, trickleDue, nowMillis));
         }
@@ -204,6 +235,7 @@ public final class SealQueue {
         if (failed != null) {
             takeBytes = Math.min(takeBytes, Math.max(MIN_TAKE_BYTES, Math.min(takeBytes, failed.bytes) / 2));
             seals.removeIf(seal -> seal.id >= sealId);
+            losses++;
             urgent = true;
             pausedUntilMillis = nowMillis + PROBE_MILLIS;
         }
@@ -256,6 +288,7 @@ public final class SealQueue {
         }
         int lost = seals.size();
         seals.clear();
+        losses++;
         urgent = true;
         return lost;
     }

@@ -14,17 +14,19 @@ import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
-import java.util.Optional;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns taken records into an uploaded file. It serves all tables on a node. */
+/** Turns taken records into uploaded files. It serves all tables on a node. */
 public final class SealWriter implements AutoCloseable {
     private static final long RETRY_MILLIS = 500;
 
@@ -35,24 +37,44 @@ public final class SealWriter implements AutoCloseable {
     private static final long MAX_CELLS = 256 << 20;
 
     /** Leave to pin one seal's records. Any thread may close it, more than once. */
-    final class Place implements AutoCloseable {
+    static final class Place implements AutoCloseable {
+        private final Lane lane;
         private final AtomicBoolean closed = new AtomicBoolean();
+
+        private Place(Lane lane) {
+            this.lane = lane;
+        }
 
         @Override
         public void close() {
             if (!closed.getAndSet(true)) {
-                places.release();
+                lane.places().release();
             }
         }
     }
 
-    private final Semaphore places;
+    enum Form {
+        ONE_FILE,
+        BY_DAY,
+        /** By day, and sorted as a merge would leave it. */
+        FINAL
+    }
+
+    private record Lane(Threads encoders, Semaphore places) {
+        Lane(String name, int encoderCount) {
+            this(Threads.platform(name, encoderCount), new Semaphore(encoderCount + 1, true));
+        }
+    }
+
+    /** A bulk seal takes seconds, so hurried ones do not wait behind those. */
+    private final Lane hurried;
+
+    private final Lane bulk;
     private final long maxRecords;
     private final ParquetFiles parquet;
     private final FileCache cache;
     private final Uploader uploader;
     private final RunningUploads uploads = new RunningUploads(Threads::nowMillis);
-    private final Threads encoders;
     private final LongAdder files;
     private final LongAdder rows;
     private final LongAdder bytes;
@@ -62,36 +84,40 @@ public final class SealWriter implements AutoCloseable {
         this.cache = cache;
         this.uploader = uploader;
         int encoderCount = Math.clamp(node.cores() / 2, 2, 4);
-        this.encoders = Threads.platform("lake-seal", encoderCount);
-        this.places = new Semaphore(encoderCount + 1, true);
+        this.hurried = new Lane("lake-hurried", encoderCount);
+        this.bulk = new Lane("lake-seal", encoderCount);
         this.maxRecords = Math.max(1, node.memory().stepBytes() / STEP_BYTES_PER_RECORD);
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
     }
 
-    SealSource.Limit limitOf(TableDefinition table, long maxBytes) {
-        return new SealSource.Limit(maxBytes, maxRecords, MAX_CELLS / table.fieldCount());
+    SealSource.Limit limitOf(TableDefinition table, long maxBytes, IntPredicate partitions) {
+        return new SealSource.Limit(maxBytes, maxRecords, MAX_CELLS / table.fieldCount(), partitions);
     }
 
     /** Waits in turn with the node's other tables, whose backlogs stay in the log meanwhile and take no heap. */
-    Place awaitPlace() {
+    Place awaitPlace(boolean isHurried) {
+        Lane lane = isHurried ? hurried : bulk;
         try {
-            places.acquire();
-            return new Place();
+            lane.places().acquire();
+            return new Place(lane);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
         }
     }
 
-    /** Writes the rows to a local file, if there are any. Then it closes them and the place, whatever the outcome. */
-    CompletableFuture<Optional<ParquetFiles.Written>> encode(
-            TableDefinition table, HotRows hot, @Nullable Place place) {
+    /** Writes the rows to local files, if there are any. Then it closes them and the place, whatever the outcome. */
+    CompletableFuture<List<ParquetFiles.Written>> encode(
+            TableDefinition table, HotRows hot, Form form, @Nullable Place place) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        CompletableFuture<Optional<ParquetFiles.Written>> encoded = rowCount == 0
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : encoders.supply(() -> Optional.of(counted(seal(table, hot), rowCount)));
+        Supplier<List<ParquetFiles.Written>> seal = () -> form == Form.ONE_FILE
+                ? List.of(parquet.seal(table, hot))
+                : parquet.sealByDay(table, hot, form == Form.FINAL);
+        CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
+                ? CompletableFuture.completedFuture(List.of())
+                : Objects.requireNonNull(place).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
         return encoded.whenComplete((_, _) -> {
             try (place) {
                 hot.close();
@@ -100,22 +126,23 @@ public final class SealWriter implements AutoCloseable {
     }
 
     /** The cache may have taken the room that the log left for this. A later try could find it taken again. */
-    private ParquetFiles.Written seal(TableDefinition table, HotRows hot) {
+    private List<ParquetFiles.Written> withRoom(Supplier<List<ParquetFiles.Written>> seal) {
         try {
-            return parquet.seal(table, hot);
+            return seal.get();
         } catch (RuntimeException e) {
             if (!cache.giveWay()) {
                 throw e;
             }
-            return parquet.seal(table, hot);
+            return seal.get();
         }
     }
 
-    private static ParquetFiles.Written counted(ParquetFiles.Written written, long rowCount) {
-        if (written.rowCount() != rowCount) {
-            Uploader.discard(written);
-            throw new IllegalStateException(
-                    "A seal of %d rows made a file of %d".formatted(rowCount, written.rowCount()));
+    private static List<ParquetFiles.Written> counted(List<ParquetFiles.Written> written, long rowCount) {
+        long writtenRows =
+                written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
+        if (writtenRows != rowCount) {
+            written.forEach(Uploader::discard);
+            throw new IllegalStateException("A seal of %d rows wrote %d".formatted(rowCount, writtenRows));
         }
         return written;
     }
@@ -126,9 +153,14 @@ public final class SealWriter implements AutoCloseable {
      * @param trouble hears of each failed upload that is tried again
      */
     DataFile store(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
+            long tableId,
+            ParquetFiles.Written written,
+            int level,
+            LongSupplier basis,
+            BooleanSupplier wanted,
+            Trouble trouble) {
         try {
-            DataFile file = upload(tableId, written, basis, wanted, trouble);
+            DataFile file = upload(tableId, written, level, basis, wanted, trouble);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -144,11 +176,16 @@ public final class SealWriter implements AutoCloseable {
     }
 
     private DataFile upload(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
+            long tableId,
+            ParquetFiles.Written written,
+            int level,
+            LongSupplier basis,
+            BooleanSupplier wanted,
+            Trouble trouble) {
         ObjectStore.Priority priority = written.sizeBytes() <= RunningUploads.URGENT_BYTES
                 ? ObjectStore.Priority.URGENT
                 : ObjectStore.Priority.BACKLOG;
-        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
+        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), level, written, priority);
         while (true) {
             try {
                 return uploads.run(tableId, written.sizeBytes(), upload);
@@ -164,6 +201,7 @@ public final class SealWriter implements AutoCloseable {
 
     @Override
     public void close() {
-        encoders.close();
+        hurried.encoders().close();
+        bulk.encoders().close();
     }
 }

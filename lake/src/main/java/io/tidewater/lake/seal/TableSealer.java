@@ -8,13 +8,16 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.seal.SealWriter.Form;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -32,19 +35,23 @@ import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
+/** Drives the {@link SealChains} of one table in one incarnation, and tells the log what has become durable. */
 public final class TableSealer implements AutoCloseable {
     private static final long PRESSED_TICK_MILLIS = 20;
     private static final long BUSY_TICK_MILLIS = 100;
@@ -52,6 +59,9 @@ public final class TableSealer implements AutoCloseable {
 
     /** Nothing wakes a resting sealer when other tables fill the log, so it looks this often. */
     private static final long MAX_REST_MILLIS = 5_000;
+
+    /** Of one seal's files. */
+    private static final int UPLOADS_AT_ONCE = 4;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
@@ -67,6 +77,30 @@ public final class TableSealer implements AutoCloseable {
             LakeSettings settings,
             Threads threads) {}
 
+    /** One of the two queues, with what drives it. The task owns all but the concurrent fields. */
+    private static final class Chain {
+        final SealQueue queue;
+        final boolean isHurried;
+
+        /** By the ID of a pending seal, the version that was known when it was taken. Only the task writes it. */
+        final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
+
+        /** Given, and not yet seen by the task. */
+        final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
+
+        boolean awaitsPlace;
+
+        /** Held only during a step, unless a seal takes it over. */
+        SealWriter.@Nullable Place place;
+
+        long seenBytes;
+
+        Chain(SealQueue queue, boolean isHurried) {
+            this.queue = queue;
+            this.isHurried = isHurried;
+        }
+    }
+
     private final Services services;
     private final long tableId;
     private final long incarnation;
@@ -80,29 +114,25 @@ public final class TableSealer implements AutoCloseable {
     /** Outcomes from other threads: at most a few for each seal in flight. */
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
-    /** By the ID of a pending seal, the version that was known when it was taken. Only the task writes it. */
-    private final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
+    /** The partitions that someone has begun to wait for since the last step. */
+    private final Set<Integer> awaited = ConcurrentHashMap.newKeySet();
 
-    private final AtomicBoolean hurried = new AtomicBoolean();
+    private final AtomicBoolean allAwaited = new AtomicBoolean();
     private final AtomicBoolean idle = new AtomicBoolean();
     private volatile boolean closed;
 
     /** Only the task writes it. */
     private volatile Change.@Nullable Span gap;
 
-    /** Given, and not yet seen by the task. */
-    private final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
+    /** The largest file of the last large seal, for each byte that the seal took. */
+    private volatile double fileShare = 0.5;
+
+    private final List<Chain> both;
 
     // Owned by the task.
-    private final SealQueue queue;
+    private final SealChains chains;
     private @Nullable TablePlacement placement;
-    private boolean awaitsPlace;
-
-    /** Held only during a step, unless a seal takes it over. */
-    private SealWriter.@Nullable Place place;
-
     private long markedVersion;
-    private long seenBytes;
     private long hurryAtMillis = Long.MAX_VALUE;
 
     /** The newest revision that a file was written under. */
@@ -112,7 +142,10 @@ public final class TableSealer implements AutoCloseable {
         this.services = services;
         this.tableId = tableId;
         this.incarnation = incarnation;
-        this.queue = new SealQueue(services.settings(), Threads.nowMillis());
+        this.chains = new SealChains(services.settings(), Threads.nowMillis());
+        this.both = List.of(
+                new Chain(chains.queues().getFirst(), true),
+                new Chain(chains.queues().getLast(), false));
         this.lostSeals = services.node().metrics().counter("lake_lost_seals_total", "Seals that the committer refused");
         Background background = services.node().background();
         this.uploading = background.trouble("Uploading sealed rows", tableId);
@@ -138,17 +171,17 @@ public final class TableSealer implements AutoCloseable {
 
     /** No seal that may still be committed has a file with a basis below this. */
     public long oldestBasis() {
-        Map.Entry<Long, Long> oldest = bases.firstEntry();
-        return oldest == null ? Long.MAX_VALUE : oldest.getValue();
+        return both.stream().flatMap(chain -> chain.bases.values().stream()).reduce(Long.MAX_VALUE, Math::min);
     }
 
     public void sealNow() {
-        hurried.set(true);
+        allAwaited.set(true);
         task.wake();
     }
 
     public void sealNow(int partition) {
-        sealNow();
+        awaited.add(partition);
+        task.wake();
     }
 
     /** The catalog or the cluster has changed. */
@@ -164,13 +197,17 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private long step() {
-        place = granted.getAndSet(null);
-        awaitsPlace &= place == null;
+        for (Chain chain : both) {
+            chain.place = chain.granted.getAndSet(null);
+            chain.awaitsPlace &= chain.place == null;
+        }
         try {
             return advance();
         } finally {
-            if (place != null) {
-                place.close();
+            for (Chain chain : both) {
+                if (chain.place != null) {
+                    chain.place.close();
+                }
             }
         }
     }
@@ -188,40 +225,72 @@ public final class TableSealer implements AutoCloseable {
         catchUp(latest, known.root());
         if (Threads.nowMillis() >= hurryAtMillis) {
             hurryAtMillis = Long.MAX_VALUE;
-            queue.hurry();
+            allAwaited.set(true);
         }
-        if (hurried.getAndSet(false)) {
-            queue.hurry();
+        if (allAwaited.getAndSet(false)) {
+            chains.hurryAll(latest.definition().partitionCount());
         }
-        watchUploads();
-        queue.toSend(Threads.nowMillis()).forEach(attempt -> send(attempt, latest.committer()));
+        for (int partition : List.copyOf(awaited)) {
+            awaited.remove(partition);
+            chains.hurry(partition, Threads.nowMillis());
+        }
+        chains.review();
 
         // Raised before the backlog is read, so that progress in between is not slept through.
-        idle.set(queue.isEmpty());
-        SealQueue.Load load = load(state);
-        // The ID is random, so different tables take their turns at different times.
-        queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
-        // During an outage the backlog waits in the log, so that it drains in large files afterward.
-        boolean blocked =
-                !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
-        boolean asksLog = queue.shouldTake(load, Threads.nowMillis()) && !blocked;
-        if (asksLog && load.tableBytes() > 0 && place == null) {
-            askForPlace();
-            return BUSY_TICK_MILLIS;
+        idle.set(chains.isEmpty());
+        long waitMillis = Task.SLEEP;
+        for (Chain chain : both) {
+            long ownMillis = advance(chain, state, latest, known.root());
+            waitMillis = waitMillis == Task.SLEEP || (ownMillis != Task.SLEEP && ownMillis < waitMillis)
+                    ? ownMillis
+                    : waitMillis;
         }
-        if (asksLog && take(latest.definition(), marks(load, known.root()))) {
-            return 0;
-        }
-        if (load.tableBytes() == 0 && queue.isEmpty()) {
+        if (chains.isEmpty() && both.stream().allMatch(chain -> chain.seenBytes == 0)) {
             // Another leader, or a commit whose answer was lost, may have done what failed here.
             uploading.succeeded();
             committing.succeeded();
             straying.succeeded();
-            return asksLog && hurryAtMillis == Long.MAX_VALUE ? Task.SLEEP : SealQueue.PROBE_MILLIS / 2;
+        }
+        return waitMillis;
+    }
+
+    private long advance(Chain chain, ClusterState state, TablePlacement latest, Root root) {
+        SealQueue queue = chain.queue;
+        watchUploads(queue);
+        queue.toSend(Threads.nowMillis()).forEach(attempt -> send(queue, attempt, latest.committer()));
+        SealQueue.Load load = load(state, chains.backlogOf(queue));
+        // A large seal would be slow to relieve the log, and could hardly get through to a slow store.
+        boolean isQuick = chain.isHurried
+                || load.pressure() >= SealQueue.PRESSURE
+                || services.writer().isBehind();
+        queue.limitTo(
+                isQuick
+                        ? services.settings().quickSealBytes()
+                        : services.settings().sealMaxBytes());
+        // The ID is random, so different tables take their turns at different times.
+        queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
+        // During an outage the backlog waits in the log, so that it drains in large files afterward.
+        boolean blocked =
+                !chains.isEmpty() && services.catalog().store().objects().isKnownDown();
+        boolean asksLog = queue.shouldTake(load, Threads.nowMillis()) && !blocked;
+        boolean hasGrown = load.tableBytes() != chain.seenBytes;
+        chain.seenBytes = load.tableBytes();
+        if (asksLog && load.tableBytes() > 0 && chain.place == null) {
+            askForPlace(chain);
+            return BUSY_TICK_MILLIS;
+        }
+        if (asksLog
+                && chains.hasPartitions(queue)
+                && take(chain, latest.definition(), marks(queue, load, root), isQuick)) {
+            return 0;
+        }
+        if (load.tableBytes() == 0 && queue.isEmpty()) {
+            return chain.isHurried || (asksLog && hurryAtMillis == Long.MAX_VALUE)
+                    ? Task.SLEEP
+                    : SealQueue.PROBE_MILLIS / 2;
         }
         // A backlog that has stopped growing waits only for its time, or for progress to wake this task.
-        boolean resting = queue.isEmpty() && load.tableBytes() == seenBytes && load.pressure() < SealQueue.PRESSURE;
-        seenBytes = load.tableBytes();
+        boolean resting = queue.isEmpty() && !hasGrown && load.pressure() < SealQueue.PRESSURE;
         boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
         if (resting) {
             long leftMillis = Math.min(queue.dueMillis(), hurryAtMillis) - Threads.nowMillis();
@@ -236,17 +305,20 @@ public final class TableSealer implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality") // Cluster states share the parts that have not changed.
     private void catchUp(TablePlacement latest, Root root) {
         if (placement != null && placement.committerTerm() != latest.committerTerm()) {
-            queue.sendAgain();
+            chains.queues().forEach(SealQueue::sendAgain);
         }
         if (latest != placement && hasLeaderMoved(latest)) {
             // Rows that have waited under the old leader must not wait a whole interval again.
-            queue.hurry();
+            allAwaited.set(true);
             hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
         }
-        watchForGap(root);
-        int lost = queue.settle(root);
+        int lost = 0;
+        for (Chain chain : both) {
+            watchForGap(chain.queue, root);
+            lost += chain.queue.settle(root);
+            chain.bases.headMap(chain.queue.firstPendingId()).clear();
+        }
         lostSeals.add(lost);
-        bases.headMap(queue.firstPendingId()).clear();
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
             services.source().markDurable(tableId, root.ends());
             markedVersion = root.version();
@@ -255,7 +327,7 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** An upload that gets no answer may take many minutes to fail. One that has failed keeps its own reason. */
-    private void watchUploads() {
+    private void watchUploads(SealQueue queue) {
         if (queue.remindsOfUpload(Threads.nowMillis())) {
             String reason = uploading.error();
             uploading.failed(new TidewaterException(
@@ -267,7 +339,7 @@ public final class TableSealer implements AutoCloseable {
         }
     }
 
-    private void watchForGap(Root root) {
+    private void watchForGap(SealQueue queue, Root root) {
         queue.gapAt(root, Threads.nowMillis()).ifPresent(span -> {
             gap = span;
             matching.failed(new TidewaterException(
@@ -298,9 +370,9 @@ public final class TableSealer implements AutoCloseable {
         });
     }
 
-    private SealQueue.Load load(ClusterState state) {
+    private SealQueue.Load load(ClusterState state, IntPredicate partitions) {
         SealSource source = services.source();
-        long tableBytes = source.backlogBytes(tableId);
+        long tableBytes = source.backlogBytes(tableId, partitions);
         double pressure = source.pressure();
         long nodeBytes = tableBytes == 0 || pressure < SealQueue.PRESSURE
                 ? tableBytes
@@ -311,30 +383,33 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** An idle table's log knows the durable ends, and is spared a mark for each partition. */
-    private Map<Integer, LogMark> marks(SealQueue.Load load, Root root) {
+    private Map<Integer, LogMark> marks(SealQueue queue, SealQueue.Load load, Root root) {
         return load.tableBytes() == 0 && queue.isEmpty() ? Map.of() : queue.marks(root);
     }
 
     /** The task goes on committing earlier seals meanwhile. */
-    private void askForPlace() {
-        if (!awaitsPlace) {
-            awaitsPlace = true;
-            services.threads().supply(services.writer()::awaitPlace).thenAccept(given -> {
-                granted.set(given);
-                if (closed) {
-                    given.close();
-                }
-                task.wake();
-            });
+    private void askForPlace(Chain chain) {
+        if (!chain.awaitsPlace) {
+            chain.awaitsPlace = true;
+            services.threads()
+                    .supply(() -> services.writer().awaitPlace(chain.isHurried))
+                    .thenAccept(given -> {
+                        chain.granted.set(given);
+                        if (closed) {
+                            given.close();
+                        }
+                        task.wake();
+                    });
         }
     }
 
     /** Returns whether the log had anything. */
-    private boolean take(TableDefinition table, Map<Integer, LogMark> marks) {
-        SealSource.Limit limit = services.writer().limitOf(table, queue.takeBytes());
+    private boolean take(Chain chain, TableDefinition table, Map<Integer, LogMark> marks, boolean isQuick) {
+        SealQueue queue = chain.queue;
+        SealSource.Limit limit = services.writer().limitOf(table, queue.takeBytes(), chains.partitionsOf(queue));
         Unsealed unsealed =
                 Deadline.afterMillis(Integer.MAX_VALUE).await(services.source().unsealed(tableId, marks, limit));
-        if (place == null && !unsealed.rows().batches().isEmpty()) {
+        if (chain.place == null && !unsealed.rows().batches().isEmpty()) {
             // They came after the backlog was read as empty, and must wait for a place like any others.
             unsealed.close();
             return true;
@@ -345,21 +420,32 @@ public final class TableSealer implements AutoCloseable {
         List<Change.Span> spans = Change.Span.of(unsealed.deltas());
         if (spans.isEmpty() || latest == null) {
             unsealed.close();
-            queue.taken(List.of(), 0, Threads.nowMillis());
+            chains.taken(queue, List.of(), 0, false, Threads.nowMillis());
             return false;
         }
         long bytes = unsealed.rows().batches().stream()
                 .mapToLong(TableSealer::sizeBytes)
                 .sum();
-        long sealId = queue.taken(spans, bytes, Threads.nowMillis());
-        bases.put(sealId, knownVersion());
+        long sealId = chains.taken(queue, spans, bytes, unsealed.isCutShort(), Threads.nowMillis());
+        chain.bases.put(sealId, knownVersion());
         revision = latest.definition().revision();
-        if (unsealed.isCutShort() && bytes < services.settings().sealMaxBytes() / 2) {
-            // What is left may never reach the size at which it would be due.
-            queue.hurry();
-        }
-        write(sealId, latest.definition(), spans, unsealed);
+        write(chain, sealId, latest.definition(), unsealed, bytes, formOf(bytes, isQuick, state));
         return true;
+    }
+
+    private Form formOf(long bytes, boolean isQuick, ClusterState state) {
+        LakeSettings settings = services.settings();
+        // Frequent files stay unsplit, since only those count toward the limit on unmerged ones.
+        if (isQuick || bytes < settings.quickSealBytes() / 2) {
+            return Form.ONE_FILE;
+        }
+        // Scans of merged files pass over a writer that takes no queries, and so would miss its cache.
+        Member self = state.members().get(services.node().nodeId());
+        boolean mayStay = settings.compactionEnabled()
+                && self != null
+                && self.roles().contains(Member.Role.QUERY)
+                && bytes * fileShare >= settings.settledBytes();
+        return mayStay ? Form.FINAL : Form.BY_DAY;
     }
 
     private static long sizeBytes(HotBatch hot) {
@@ -369,19 +455,25 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Only the deltas' bytes outlast the encoding, since the upload may wait out an outage. */
-    private void write(long sealId, TableDefinition table, List<Change.Span> spans, Unsealed unsealed) {
-        CompletableFuture<Optional<ParquetFiles.Written>> encoded =
-                services.writer().encode(table, unsealed.rows(), place);
-        place = null;
+    private void write(Chain chain, long sealId, TableDefinition table, Unsealed unsealed, long bytes, Form form) {
+        SealQueue queue = chain.queue;
+        CompletableFuture<List<ParquetFiles.Written>> encoded =
+                services.writer().encode(table, unsealed.rows(), form, chain.place);
+        chain.place = null;
         List<PartitionState> deltas = unsealed.deltas();
+        List<Change.Span> spans = Change.Span.of(deltas);
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
-                        (written, state) -> new Change.Append(
-                                spans,
-                                state,
-                                written.stream()
-                                        .map(file -> new FileEntry(store(file), FileEntry.UNSPLIT, 0, 0))
-                                        .toList()),
+                        (written, state) -> {
+                            if (form != Form.ONE_FILE) {
+                                fileShare = written.stream()
+                                                .mapToDouble(ParquetFiles.Written::sizeBytes)
+                                                .max()
+                                                .orElse(0)
+                                        / bytes;
+                            }
+                            return new Change.Append(spans, state, store(written, form));
+                        },
                         services.threads())
                 .whenComplete((append, failure) -> {
                     if (failure == null) {
@@ -394,8 +486,24 @@ public final class TableSealer implements AutoCloseable {
                 });
     }
 
-    private DataFile store(ParquetFiles.Written written) {
-        return services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading);
+    private List<FileEntry> store(List<ParquetFiles.Written> written, Form form) {
+        try {
+            return written.stream()
+                    .gather(Gatherers.mapConcurrent(UPLOADS_AT_ONCE, file -> store(file, form)))
+                    .toList();
+        } catch (RuntimeException e) {
+            written.forEach(Uploader::discard);
+            throw e;
+        }
+    }
+
+    /** A large file in its final form is what a merge would make of it, and gets that level. */
+    private FileEntry store(ParquetFiles.Written written, Form form) {
+        boolean isFinal =
+                form == Form.FINAL && written.sizeBytes() >= services.settings().settledBytes();
+        DataFile file = services.writer()
+                .store(tableId, written, isFinal ? 1 : 0, this::knownVersion, () -> !closed, uploading);
+        return new FileEntry(file, Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT), 0, 0);
     }
 
     private long knownVersion() {
@@ -403,7 +511,7 @@ public final class TableSealer implements AutoCloseable {
         return known == null ? 0 : known.version();
     }
 
-    private void send(SealQueue.Attempt attempt, String committer) {
+    private void send(SealQueue queue, SealQueue.Attempt attempt, String committer) {
         Committer.Proposal proposal =
                 new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
         services.node()
@@ -435,9 +543,11 @@ public final class TableSealer implements AutoCloseable {
     public void close() {
         closed = true;
         task.close();
-        SealWriter.Place unused = granted.getAndSet(null);
-        if (unused != null) {
-            unused.close();
+        for (Chain chain : both) {
+            SealWriter.Place unused = chain.granted.getAndSet(null);
+            if (unused != null) {
+                unused.close();
+            }
         }
         uploading.close();
         committing.close();

@@ -18,9 +18,12 @@ public record LakeSettings(
         long sweepIntervalMillis,
         long downNodeGraceMillis) {
     private static final long MIN_TARGET_BYTES = 1 << 20;
+    private static final long QUICK_SEAL_BYTES = 64 << 20;
 
     private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
-            "seal.max_bytes", "64MiB", "A node seals a table's rows into a file once it leads this much of them.");
+            "seal.max_bytes",
+            "384MiB",
+            "A node seals a table's rows once it leads this much of them. Unless it is set, at most a quarter of the heap, or 64 MiB if that is more.");
     private static final Setting<Long> SEAL_INTERVAL = Setting.millis(
             "seal.interval",
             "15s",
@@ -81,7 +84,10 @@ public record LakeSettings(
     /** A merge holds its inputs in the file cache, so a small cache lowers the target size. */
     public static LakeSettings of(Settings settings, long cacheBytes) {
         return new LakeSettings(
-                settings.get(SEAL_MAX_BYTES),
+                settings.has(SEAL_MAX_BYTES)
+                        ? settings.get(SEAL_MAX_BYTES)
+                        : Math.clamp(
+                                Runtime.getRuntime().maxMemory() / 4, QUICK_SEAL_BYTES, settings.get(SEAL_MAX_BYTES)),
                 settings.get(SEAL_INTERVAL),
                 settings.get(SEAL_GAP),
                 settings.has(MANIFEST_CACHE)
@@ -98,9 +104,14 @@ public record LakeSettings(
                 settings.get(DOWN_NODE_GRACE));
     }
 
+    /** The most that a seal takes while someone waits for it, or the log or the store is in trouble. */
+    public long quickSealBytes() {
+        return Math.min(sealMaxBytes, QUICK_SEAL_BYTES);
+    }
+
     /** A node whose waiting rows of a table take less than this has a trickle. */
     public long trickleBytes() {
-        return sealMaxBytes / 256;
+        return quickSealBytes() / 256;
     }
 
     /** All nodes seal a table's trickle together, this often. journal/quiet-tables.md has the sums. */

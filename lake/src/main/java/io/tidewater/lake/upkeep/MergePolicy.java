@@ -40,9 +40,6 @@ public final class MergePolicy {
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
     private static final long TINY_ROWS = 8_192;
 
-    /** A merge splits by day only if that leaves files of about this many rows. */
-    private static final long MIN_ROWS_PER_DAY = 50_000;
-
     private static final long QUIET_MILLIS = 3_000;
     private static final long QUIET_ROWS_PER_MILLI = 50;
 
@@ -187,7 +184,9 @@ public final class MergePolicy {
             // Tidying takes all files of like size at once, rather than pair by pair as its allowance grows.
             boolean endsTier =
                     count == ascending.size() || ascending.get(count).file().rowCount() > 2 * totalRows;
+            // The gap between two seals of a backfill is no quiet.
             boolean tidies = quietMillis >= QUIET_MILLIS
+                    && !(deferred && largest.level() == 0)
                     && endsTier
                     && 2 * totalRows >= 3 * rows
                     && totalRows - count * TINY_ROWS <= quietMillis * QUIET_ROWS_PER_MILLI;
@@ -214,7 +213,7 @@ public final class MergePolicy {
         if (days == 1 && !times.mayHaveNulls()) {
             return new Job(inputs, false, (int) times.firstDay(), floors);
         }
-        boolean split = (days <= ParquetFiles.MAX_DAYS && whole.rows() / days >= MIN_ROWS_PER_DAY)
+        boolean split = (days <= ParquetFiles.MAX_DAYS && whole.rows() / days >= ParquetFiles.MIN_ROWS_PER_DAY)
                 || whole.bytes() >= settings.settledBytes()
                 || inputs.stream().anyMatch(input -> Keys.isFull(input.file()));
         return new Job(inputs, split, FileEntry.UNSPLIT, floors);

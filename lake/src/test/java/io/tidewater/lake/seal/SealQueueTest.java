@@ -20,7 +20,7 @@ class SealQueueTest {
     private Change.Append take(long from, long to, long nowMillis) {
         List<Change.Span> spans = List.of(new Change.Span(0, new LogMark(from, from), new LogMark(to, to)));
         Change.Append append = new Change.Append(spans, new byte[0], List.of());
-        queue.uploaded(queue.taken(spans, 10, nowMillis), append);
+        queue.uploaded(queue.taken(spans, 10, false, nowMillis), append);
         return append;
     }
 

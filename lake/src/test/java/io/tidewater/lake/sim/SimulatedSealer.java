@@ -2,6 +2,7 @@ package io.tidewater.lake.sim;
 
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.seal.SealChains;
 import io.tidewater.lake.seal.SealQueue;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
@@ -15,13 +16,13 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** Drives one node's {@link SealQueue}. Every upload and message is an event that may wait any time or be lost. */
+/** Drives one node's {@link SealChains}. Every upload and message is an event that may wait any time or be lost. */
 public final class SimulatedSealer {
     private final SimulatedTable table;
     private final SimulatedTable.Surroundings world;
     private final SealSource source;
     private final String nodeId;
-    private final SealQueue queue;
+    private final SealChains chains;
     private long markedVersion;
 
     public SimulatedSealer(SimulatedTable table, SealSource source, String nodeId) {
@@ -29,37 +30,50 @@ public final class SimulatedSealer {
         this.world = table.world;
         this.source = source;
         this.nodeId = nodeId;
-        this.queue = new SealQueue(table.settings, world.nowMillis());
+        this.chains = new SealChains(table.settings, world.nowMillis());
     }
 
     public void hurry() {
-        queue.hurry();
+        chains.hurryAll(table.head().boundary().length);
+    }
+
+    public void hurry(int partition) {
+        chains.hurry(partition, world.nowMillis());
     }
 
     /** The controller has changed the table's leaders or its committer. */
     public void onPlacement(boolean newCommitter) {
         markedVersion = 0;
         if (newCommitter) {
-            queue.sendAgain();
+            chains.queues().forEach(SealQueue::sendAgain);
         }
     }
 
     public void tick(Root known, Supplier<Office> committer) {
-        if (queue.settle(known) > 0 || known.version() != markedVersion) {
+        if (chains.queues().stream().mapToInt(queue -> queue.settle(known)).sum() > 0
+                || known.version() != markedVersion) {
             source.markDurable(Tables.ID, known.ends());
             markedVersion = known.version();
         }
-        queue.toSend(world.nowMillis()).forEach(attempt -> send(attempt, committer.get()));
-        long backlogBytes = source.backlogBytes(Tables.ID);
-        if (queue.shouldTake(new SealQueue.Load(backlogBytes, backlogBytes, source.pressure()), world.nowMillis())) {
-            try (Unsealed taken = source.unsealed(Tables.ID, queue.marks(known), table.settings.sealMaxBytes())
-                    .join()) {
-                seal(known, taken);
+        chains.review();
+        for (SealQueue queue : chains.queues()) {
+            queue.toSend(world.nowMillis()).forEach(attempt -> send(queue, attempt, committer.get()));
+            var load = new SealQueue.Load(
+                    source.backlogBytes(Tables.ID, chains.backlogOf(queue)),
+                    source.backlogBytes(Tables.ID),
+                    source.pressure());
+            if (queue.shouldTake(load, world.nowMillis())) {
+                var limit = new SealSource.Limit(
+                        table.settings.sealMaxBytes(), Long.MAX_VALUE, Long.MAX_VALUE, chains.partitionsOf(queue));
+                try (Unsealed taken =
+                        source.unsealed(Tables.ID, queue.marks(known), limit).join()) {
+                    seal(queue, known, taken);
+                }
             }
         }
     }
 
-    private void send(SealQueue.Attempt attempt, Office office) {
+    private void send(SealQueue queue, SealQueue.Attempt attempt, Office office) {
         LongConsumer reply = version -> world.later(() -> {
             if (version == Office.NO_ANSWER || world.fails()) {
                 queue.unanswered(attempt, world.nowMillis());
@@ -71,12 +85,12 @@ public final class SimulatedSealer {
                 world.fails() ? () -> reply.accept(Office.NO_ANSWER) : () -> office.enqueue(attempt.append(), reply));
     }
 
-    private void seal(Root known, Unsealed taken) {
+    private void seal(SealQueue queue, Root known, Unsealed taken) {
         long bytes = taken.rows().batches().stream()
                 .mapToLong(batch -> batch.batch().sizeBytes())
                 .sum();
         List<PartitionState> deltas = taken.deltas();
-        long sealId = queue.taken(Change.Span.of(deltas), bytes, world.nowMillis());
+        long sealId = chains.taken(queue, Change.Span.of(deltas), bytes, taken.isCutShort(), world.nowMillis());
         if (deltas.isEmpty()) {
             return;
         }

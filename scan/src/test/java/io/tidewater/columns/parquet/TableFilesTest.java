@@ -173,6 +173,59 @@ class TableFilesTest {
         assertThat(query(keys, file)).hasSizeGreaterThan(1_000).isEqualTo(query(keys + " ORDER BY 1", file));
     }
 
+    /** The ranges of the long texts, and of the decimal that a third of the rows have, are too large for a slice. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "6, true", "5, false", "12, false"})
+    void aSealOfManySlicesCanBeInOneOrder(int keyFieldId, boolean rangesFit) {
+        List<HotBatch> rows = new ArrayList<>();
+        for (int seed = 0; rows.stream().mapToInt(HotBatch::rowCount).sum() < 20_000; seed++) {
+            // Many rows without a key would make their range too large for a slice.
+            SampleRows.batches(SampleRows.random(seed), seed % 2 == 0 ? OLD : NEW, seed, 2_000, 5_000).stream()
+                    .filter(some -> some.batch().indexOf(keyFieldId) >= 0)
+                    .filter(some -> !some.batch()
+                            .column(some.batch().indexOf(keyFieldId))
+                            .hasNulls())
+                    .forEach(rows::add);
+        }
+        TableDefinition table = SampleRows.table(1_000, 0, keyFieldId, OLD, NEW);
+        String keys = "SELECT c%d FROM f".formatted(keyFieldId);
+
+        List<Written> ordered = files.sealByDay(table, SampleRows.pinned(rows, PositionRanges.EMPTY), true);
+        List<Written> plain = files.sealByDay(table, SampleRows.pinned(rows, PositionRanges.EMPTY), false);
+
+        assertSameRows(ordered, rows, "true");
+        assertThat(query(keys, ordered)).isNotEqualTo(query(keys, plain));
+        if (rangesFit) {
+            assertThat(query(keys, ordered)).isEqualTo(query(keys + " ORDER BY 1", ordered));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aSealGivesFilesOnlyToDaysWithManyRows(boolean inOneOrder) {
+        Schema schema = SampleRows.schema(1, BIGINT, TIMESTAMP);
+        BatchBuilder builder = new BatchBuilder(schema.columns());
+        for (int row = 0; row < 200_000; row++) {
+            builder.column(0).addLong(row % 977);
+            long day = row % 10 == 0 ? row : row % 2 - 1;
+            builder.column(1)
+                    .add(row % 100 == 0 ? null : LocalDate.ofEpochDay(day).atTime(23, 59));
+        }
+        List<HotBatch> rows = List.of(new HotBatch(0, 1, builder.build(), 0, 200_000));
+
+        List<Written> written = files.sealByDay(
+                SampleRows.table(1, 4, 3, schema), SampleRows.pinned(rows, PositionRanges.EMPTY), inOneOrder);
+
+        assertThat(written).extracting(Written::day).containsExactly(null, -1, 0);
+        assertThat(written).extracting(Written::rowCount).containsExactly(20_000L, 80_000L, 100_000L);
+        for (Written file : written.subList(1, 3)) {
+            assertThat(query(
+                            "SELECT DISTINCT (c4::DATE - DATE '1970-01-01')::INTEGER, c3 = (_position - 1) % 977 FROM f",
+                            List.of(file)))
+                    .containsExactly(Arrays.asList(file.day(), true));
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 3", "2, 70", "3, 900", "4, 999999", "5, 20", "6, 5000"})
     void rollupsOfHotRowsAndFilesMatchDuckDb(int seed, int distinct) throws IOException {

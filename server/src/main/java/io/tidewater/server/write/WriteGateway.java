@@ -291,7 +291,7 @@ public final class WriteGateway implements RowWriter {
                 isRequired
                         ? Math.max(halfMillis, request.timeoutMillis() - ANSWER_GRACE_MILLIS)
                         : Math.min(halfMillis, FENCE_MILLIS));
-        catalog.sealNow(request.tableId());
+        catalog.sealNow(request.tableId(), partition);
         return logs.awaitDurable(request.tableId(), partition, deadline).handle((_, failure) -> {
             if (isRequired
                     && failure != null

@@ -16,6 +16,9 @@ public interface ParquetFiles {
      */
     int MAX_DAYS = 1_024;
 
+    /** Rows are split by day only if that leaves files of about this many. */
+    int MIN_ROWS_PER_DAY = 50_000;
+
     /** In place of a day, for the file that takes all the other days. */
     int OTHER_DAYS = Integer.MIN_VALUE;
 
@@ -61,8 +64,12 @@ public interface ParquetFiles {
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);
 
-    /** The same, but a day with many rows may get a file of its own. The file of all other rows has no day. */
-    default List<Written> sealByDay(TableDefinition table, HotRows rows) {
+    /**
+     * The same, but a day with many rows may get a file of its own. The file of all other rows has no day.
+     *
+     * @param inOneOrder whether each file is sorted as a merge would leave it, and not only in stretches. That can double the work
+     */
+    default List<Written> sealByDay(TableDefinition table, HotRows rows, boolean inOneOrder) {
         return List.of(seal(table, rows));
     }
 

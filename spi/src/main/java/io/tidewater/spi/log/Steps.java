@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.function.ToIntFunction;
 
 /**
  * Cuts hot rows into steps by what they take once decoded. Neither a count of rows nor a batch's own bytes bounds that: a
@@ -17,9 +16,6 @@ import java.util.function.ToIntFunction;
 public final class Steps {
     /** @param sizeBytes as {@link #cut} counts them */
     public record Step(List<HotBatch> batches, int rowCount, long sizeBytes) {}
-
-    /** What a reader keeps for each row besides its values, and how many times it holds each text. */
-    public record Costs(long rowBytes, int textCopies) {}
 
     private Steps() {}
 
@@ -33,25 +29,10 @@ public final class Steps {
     public static Iterable<Step> cut(List<HotBatch> batches, List<Column> columns, long extraRowBytes, long maxBytes) {
         long rowBytes =
                 extraRowBytes + columns.stream().mapToLong(Steps::cellBytes).sum();
-        return cut(batches, columns.stream().filter(Steps::isText).toList(), _ -> 0, new Costs(rowBytes, 1), maxBytes);
-    }
-
-    /** Like {@link #cut}, for a reader that keeps next to nothing for a column that a batch leaves out. */
-    public static Iterable<Step> cutSparse(List<HotBatch> batches, List<Column> columns, Costs costs, long maxBytes) {
-        return cut(batches, columns, Steps::cellBytes, costs, maxBytes);
-    }
-
-    private static Iterable<Step> cut(
-            List<HotBatch> batches, List<Column> columns, ToIntFunction<Column> ifPresent, Costs costs, long maxBytes) {
         BitSet textFields = new BitSet();
-        int[] cellBytes =
-                new int[1 + columns.stream().mapToInt(Column::fieldId).max().orElse(-1)];
-        for (Column column : columns) {
-            cellBytes[column.fieldId()] = ifPresent.applyAsInt(column);
-            textFields.set(column.fieldId(), isText(column));
-        }
-        return () ->
-                new Cutter(batches.iterator(), textFields, cellBytes, costs, Math.min(maxBytes, Integer.MAX_VALUE));
+        columns.forEach(column -> textFields.set(column.fieldId(), isText(column)));
+        return () -> new Cutter(
+                batches.iterator(), textFields, Math.max(1, rowBytes), Math.min(maxBytes, Integer.MAX_VALUE));
     }
 
     private static boolean isText(Column column) {
@@ -65,10 +46,7 @@ public final class Steps {
     private static final class Cutter implements Iterator<Step> {
         private final Iterator<HotBatch> batches;
         private final BitSet textFields;
-        /** By field ID, what a row costs more if its batch has the field. */
-        private final int[] cellBytes;
-
-        private final Costs costs;
+        private final long rowBytes;
         private final long maxBytes;
         private final List<ColumnVector> texts = new ArrayList<>();
 
@@ -76,13 +54,11 @@ public final class Steps {
         private HotBatch current = new HotBatch(0, 0, ColumnBatch.of(new byte[0]), 0, 0);
 
         private int nextRow;
-        private long rowBytes;
 
-        Cutter(Iterator<HotBatch> batches, BitSet textFields, int[] cellBytes, Costs costs, long maxBytes) {
+        Cutter(Iterator<HotBatch> batches, BitSet textFields, long rowBytes, long maxBytes) {
             this.batches = batches;
             this.textFields = textFields;
-            this.cellBytes = cellBytes;
-            this.costs = costs;
+            this.rowBytes = rowBytes;
             this.maxBytes = maxBytes;
         }
 
@@ -93,10 +69,8 @@ public final class Steps {
                 nextRow = current.fromRow();
                 texts.clear();
                 ColumnBatch batch = current.batch();
-                rowBytes = Math.max(1, costs.rowBytes());
-                for (int index = 0, count = cellBytes.length == 0 ? 0 : batch.columnCount(); index < count; index++) {
+                for (int index = 0, count = textFields.isEmpty() ? 0 : batch.columnCount(); index < count; index++) {
                     int fieldId = batch.fieldId(index);
-                    rowBytes += fieldId < cellBytes.length ? cellBytes[fieldId] : 0;
                     if (textFields.get(fieldId) && batch.column(index).type().widthBytes() == 0) {
                         texts.add(batch.column(index));
                     }
@@ -142,7 +116,7 @@ public final class Steps {
         private long bytesUpTo(int toRow) {
             long bytes = rowBytes * (toRow - nextRow);
             for (ColumnVector text : texts) {
-                bytes += (long) costs.textCopies() * (text.intAt(toRow) - text.intAt(nextRow));
+                bytes += text.intAt(toRow) - text.intAt(nextRow);
             }
             return bytes;
         }

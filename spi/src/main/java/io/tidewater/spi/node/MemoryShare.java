@@ -13,7 +13,7 @@ public enum MemoryShare {
     WRITE_WINDOW(64, Place.COUNTED_ELSEWHERE),
     LOG_INDEXES(20, Place.HEAP),
     PRODUCERS(32, Place.HEAP),
-    MAPPED_LOG(6, Place.PAGE_CACHE),
+    MAPPED_LOG(1, Place.PAGE_CACHE),
     /** The part of the mapped log that one copy of a backlog reads at once. */
     BACKLOG_STRETCH(64, Place.COUNTED_ELSEWHERE),
     FILE_FETCHES(48, Place.HEAP),

@@ -1,0 +1,108 @@
+package io.tidewater.lake.seal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.log.LogMark;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SealChainsTest {
+    private static final int PARTITIONS = 3;
+    private static final long BYTES = 1 << 20;
+    private static final SealQueue.Load ROWS = new SealQueue.Load(4 * BYTES, 4 * BYTES, 0);
+
+    private final SealChains chains =
+            new SealChains(Tables.settings("seal.interval", "15s", "seal.max_bytes", "384MiB"), 0);
+    private final SealQueue hurried = chains.queues().getFirst();
+    private final SealQueue bulk = chains.queues().getLast();
+    private Root root = Root.beforeFirst(Tables.readings(PARTITIONS));
+
+    @Test
+    void aWaitHurriesOnlyItsPartition() {
+        chains.hurry(1, 0);
+
+        assertThat(hurried.shouldTake(ROWS, 0)).isTrue();
+        assertThat(bulk.shouldTake(ROWS, 0)).isFalse();
+        assertThat(partitionsOf(hurried)).containsExactly(1);
+        assertThat(partitionsOf(bulk)).containsExactly(0, 2);
+    }
+
+    @Test
+    void aWaitBehindABulkSealGoesOnWhenThatIsCommitted() {
+        List<Change.Span> inFlight = take(bulk, 0);
+        chains.hurry(1, 0);
+        assertThat(take(hurried, 0)).isEmpty();
+
+        commit(inFlight);
+
+        assertThat(partitionsOf(hurried)).as("the next wait meets no bulk seal").containsExactly(0, 1, 2);
+        assertThat(hurried.shouldTake(ROWS, 1)).isTrue();
+        commit(take(hurried, 15_000));
+        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aPartitionGoesBackToTheBulkOnceWaitsHaveStoppedAndItsSealsAreDone() {
+        chains.hurry(0, 0);
+        chains.hurry(1, 0);
+        chains.hurry(1, 1_000);
+        commit(take(hurried, SealChains.FIRST_HURRIED_MILLIS));
+        assertThat(partitionsOf(hurried)).containsExactly(1);
+
+        List<Change.Span> last = take(hurried, 1_000 + SealChains.HURRIED_MILLIS);
+        assertThat(partitionsOf(bulk)).containsExactly(0, 2);
+        commit(last);
+        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void theRowsOfAFailedHurriedSealAreStillHurried() {
+        chains.hurryAll(PARTITIONS);
+        take(hurried, 0);
+
+        hurried.failed(hurried.firstPendingId(), 0);
+
+        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
+        assertThat(bulk.shouldTake(ROWS, SealQueue.PROBE_MILLIS)).isTrue();
+    }
+
+    @Test
+    void whatATimelySealLeavesBehindDoesNotWaitAgain() {
+        assertThat(bulk.shouldTake(ROWS, 0)).isFalse();
+        chains.taken(bulk, List.of(), 300 << 20, true, 15_000);
+
+        assertThat(bulk.shouldTake(ROWS, 15_000)).isTrue();
+    }
+
+    private List<Integer> partitionsOf(SealQueue queue) {
+        chains.review();
+        return IntStream.range(0, PARTITIONS)
+                .filter(chains.partitionsOf(queue))
+                .boxed()
+                .toList();
+    }
+
+    /** A record of each partition that it may take. */
+    private List<Change.Span> take(SealQueue queue, long nowMillis) {
+        List<Change.Span> spans = partitionsOf(queue).stream()
+                .map(partition -> new Change.Span(
+                        partition,
+                        root.end(partition),
+                        new LogMark(root.end(partition).recordNumber() + 1, 0)))
+                .toList();
+        chains.taken(queue, spans, BYTES, false, nowMillis);
+        return spans;
+    }
+
+    private void commit(List<Change.Span> spans) {
+        CommitPlan plan = new CommitPlan(root, _ -> List.of(), Tables.settings());
+        assertThat(plan.offer(new Change.Append(spans, new byte[0], List.of()))).isTrue();
+        root = plan.prepare(0, 0, key -> key).root();
+        chains.queues().forEach(queue -> queue.settle(root));
+    }
+}
