@@ -29,7 +29,8 @@ public final class ObjectsPart implements AutoCloseable {
     }
 
     public static ObjectsPart start(NodeContext context) {
-        StoreClient client = new StoreClient(context.settings(), context.metrics());
+        StoreClient client = new StoreClient(
+                context.settings(), context.metrics(), context.background().pacer()::awaitTurn);
         try {
             return new ObjectsPart(client, DiskCache.open(context, client.store()), context.background());
         } catch (RuntimeException e) {

@@ -159,6 +159,7 @@ public final class Node implements AutoCloseable {
         LakePart lake = own(LakePart.start(
                 context, cluster, store, objects.cache(), log.sealSource(), log.hotTier(), engine.parquetFiles()));
         durableTables.complete(lake.durableTables());
+        context.background().pacer().watchSyncs(log.logs()::diskDelayNanos);
         log.watchCompaction(lake::freshFileCount);
 
         NodeReports reports = new NodeReports(context, cluster);
@@ -202,7 +203,10 @@ public final class Node implements AutoCloseable {
                 "Watching the CPU and the backlog",
                 timer,
                 Pressure.PERIOD_MILLIS,
-                new Pressure(Pressure.cpuShare(own.cores()), log::fill, control::reportPressed));
+                new Pressure(
+                        Pressure.cpuShare(own.cores(), background.pacer()::noteCpu),
+                        log::fill,
+                        control::reportPressed));
         background.repeat(
                 "Watching the machine",
                 timer,

@@ -2,6 +2,7 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
 import io.tidewater.spi.lake.ParquetFiles.Written;
+import io.tidewater.spi.task.BulkPacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The files that one pass over some rows writes, with one open for each day. Closing deletes unfinished work. */
 final class Outputs implements AutoCloseable {
@@ -20,17 +22,17 @@ final class Outputs implements AutoCloseable {
     private final FileColumns columns;
     private final Supplier<Path> newPath;
     private final long targetBytes;
-    private final boolean synced;
+    private final @Nullable BulkPacer pacer;
     private final Map<Long, OutputFile> openByDay = new TreeMap<>();
     private final List<Written> written = new ArrayList<>();
     private final List<Path> unclaimed = new ArrayList<>();
 
-    /** @param synced whether each row group goes to the disk as it is written */
-    Outputs(FileColumns columns, Supplier<Path> newPath, long targetBytes, boolean synced) {
+    /** @param pacer if given, each row group waits for its turn, and then goes to the disk at once */
+    Outputs(FileColumns columns, Supplier<Path> newPath, long targetBytes, @Nullable BulkPacer pacer) {
         this.columns = columns;
         this.newPath = newPath;
         this.targetBytes = targetBytes;
-        this.synced = synced;
+        this.pacer = pacer;
     }
 
     void add(Layout.Group group, List<Chunk> chunks) throws IOException {
@@ -40,7 +42,10 @@ final class Outputs implements AutoCloseable {
             file = new OutputFile(unclaimed.getLast(), columns);
             openByDay.put(group.day(), file);
         }
-        file.addRowGroup(group.rowCount(), chunks, synced);
+        if (pacer != null) {
+            pacer.awaitTurn(chunks.stream().mapToLong(Chunk::length).sum());
+        }
+        file.addRowGroup(group.rowCount(), chunks, pacer != null);
         if (targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
             finish(group.day());
         }

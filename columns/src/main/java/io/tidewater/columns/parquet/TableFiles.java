@@ -10,6 +10,7 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.BulkPacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ public final class TableFiles implements ParquetFiles {
     private static final int SLICE_BYTES_PER_OPEN_CHUNK = 2_048;
 
     /**
-     * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
+     * What a larger merge, or a seal by day, writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
      * would wait behind them. Other files are mostly merged and deleted before the kernel has written them.
      */
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
@@ -49,6 +50,9 @@ public final class TableFiles implements ParquetFiles {
     private final Supplier<Path> newPath;
     private final MemoryPool pool;
     private final long sliceBytes;
+
+    /** For large seals and merges. Without one, nothing is paced or synced. */
+    private final @Nullable BulkPacer pacer;
 
     /**
      * They are most of a busy node's live heap, and a merge's is twice as large as a seal's.
@@ -58,10 +62,15 @@ public final class TableFiles implements ParquetFiles {
 
     private final Workspaces mergeSpaces = new Workspaces(1);
 
-    public TableFiles(Supplier<Path> newPath, MemoryPool pool) {
+    public TableFiles(Supplier<Path> newPath, MemoryPool pool, @Nullable BulkPacer pacer) {
+        this.pacer = pacer;
         this.newPath = newPath;
         this.pool = pool;
         this.sliceBytes = Math.min(pool.stepBytes(), MAX_SLICE_BYTES);
+    }
+
+    public TableFiles(Supplier<Path> newPath, MemoryPool pool) {
+        this(newPath, pool, null);
     }
 
     /** With a pool of its own. */
@@ -71,7 +80,7 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(table, rows, null, false).getFirst();
+        return seal(table, rows, null, false, null).getFirst();
     }
 
     @Override
@@ -82,11 +91,16 @@ public final class TableFiles implements ParquetFiles {
                 table.timeColumn()
                         .map(time -> Days.filingOf(rows.batches(), time))
                         .orElse(null),
-                inOneOrder);
+                inOneOrder,
+                pacer);
     }
 
     private List<Written> seal(
-            TableDefinition table, HotRows rows, @Nullable LongUnaryOperator filing, boolean inOneOrder) {
+            TableDefinition table,
+            HotRows rows,
+            @Nullable LongUnaryOperator filing,
+            boolean inOneOrder,
+            @Nullable BulkPacer paced) {
         List<HotBatch> batches = rows.batches();
         FileColumns columns = FileColumns.of(
                 table,
@@ -101,9 +115,9 @@ public final class TableFiles implements ParquetFiles {
                 .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
                 .values()
                 .forEach(some -> slices.addAll(HotSlices.of(some, columns, maxBytes, inOneOrder)));
-        try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, false)) {
+        try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, paced)) {
             Plan plan = new Plan(columns, Floors.NONE, filing, sliceBytes);
-            return write(plan, slices, file, pool::forSeal, sealSpaces);
+            return write(plan, slices, file, pool::forSeal, sealSpaces, null);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
@@ -194,10 +208,10 @@ public final class TableFiles implements ParquetFiles {
         }
 
         private List<Written> pass(Plan plan, List<Slice> slices, boolean isLast) throws IOException {
-            boolean synced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES;
+            BulkPacer paced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES ? pacer : null;
             long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, Outputs.ONE_FILE - 1);
-            try (Outputs outputs = new Outputs(plan.columns(), newPath, fileBytes, synced)) {
-                List<Written> written = write(plan, slices, outputs, pool::forBackground, mergeSpaces);
+            try (Outputs outputs = new Outputs(plan.columns(), newPath, fileBytes, paced)) {
+                List<Written> written = write(plan, slices, outputs, pool::forBackground, mergeSpaces, paced);
                 written.forEach(file -> unclaimed.add(file.path()));
                 return written;
             }
@@ -236,9 +250,11 @@ public final class TableFiles implements ParquetFiles {
             List<Slice> slices,
             Outputs outputs,
             LongFunction<MemoryPool.Reservation> reserve,
-            Workspaces spaces)
+            Workspaces spaces,
+            @Nullable BulkPacer givingWay)
             throws IOException {
         for (Slice slice : slices) {
+            long startNanos = System.nanoTime();
             try (MemoryPool.Reservation memory = reserve.apply(SortingWriter.heapBytes(plan, slice))) {
                 SortingWriter.Workspace space = spaces.take(slice.rowCount());
                 try (SortingWriter writer = new SortingWriter(plan, slice, memory, space)) {
@@ -246,6 +262,9 @@ public final class TableFiles implements ParquetFiles {
                 }
                 // After a failure it may hold a part of a column, so it is not kept then.
                 spaces.giveBack(space);
+            }
+            if (givingWay != null) {
+                givingWay.giveWay(System.nanoTime() - startNanos);
             }
         }
         return outputs.finish();

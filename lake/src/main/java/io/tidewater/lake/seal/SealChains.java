@@ -22,6 +22,8 @@ public final class SealChains {
     /** A first wait may well be the only one, as at the end of a load. */
     static final long FIRST_HURRIED_MILLIS = 2_000;
 
+    private static final long ONE_WAIT_MILLIS = 100;
+
     private final LakeSettings settings;
     private final SealQueue hurried;
     private final SealQueue bulk;
@@ -41,13 +43,14 @@ public final class SealChains {
     /** Set while waits keep coming for new partitions, where any bulk seal would be in their way. */
     private boolean hurriesAll;
 
-    private long hurriesAllUntilMillis;
+    private long lastNewMillis;
     private long seenLosses;
 
     public SealChains(LakeSettings settings, long nowMillis) {
         this.settings = settings;
         this.hurried = new SealQueue(settings, nowMillis);
         this.bulk = new SealQueue(settings, nowMillis);
+        this.lastNewMillis = nowMillis - settings.sealIntervalMillis();
         hurried.limitTo(settings.quickSealBytes());
     }
 
@@ -66,11 +69,13 @@ public final class SealChains {
         boolean isHabit = lastMillis != null && nowMillis - lastMillis < HURRIED_MILLIS;
         boolean isNew = hurriedUntilMillis.put(partition, nowMillis + (isHabit ? HURRIED_MILLIS : FIRST_HURRIED_MILLIS))
                 == null;
-        if (isNew
-                && (hurriesAll
-                        || bulk.partitionsInFlight(settings.trickleBytes()).get(partition))) {
-            hurriesAll = true;
-            hurriesAllUntilMillis = nowMillis + settings.sealIntervalMillis();
+        if (isNew) {
+            // The partitions of one wait come together, and one wait says nothing about the next.
+            long gapMillis = nowMillis - lastNewMillis;
+            boolean keepsComing = gapMillis >= ONE_WAIT_MILLIS && gapMillis < settings.sealIntervalMillis();
+            hurriesAll |= keepsComing
+                    && bulk.partitionsInFlight(settings.trickleBytes()).get(partition);
+            lastNewMillis = nowMillis;
         }
         owed.set(partition);
         hurried.hurry();
@@ -124,7 +129,7 @@ public final class SealChains {
             owed.and(blocked);
             hurriedUntilMillis.values().removeIf(untilMillis -> nowMillis >= untilMillis);
             lastWaitMillis.values().removeIf(millis -> nowMillis - millis >= HURRIED_MILLIS);
-            hurriesAll &= nowMillis < hurriesAllUntilMillis;
+            hurriesAll &= nowMillis - lastNewMillis < settings.sealIntervalMillis();
         }
         return sealId;
     }

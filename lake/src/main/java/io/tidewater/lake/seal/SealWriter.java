@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class SealWriter implements AutoCloseable {
     private static final long RETRY_MILLIS = 500;
 
+    /** A hurried seal of a busy table can be this large, and must not wait for the pacer. */
+    private static final long URGENT_QUICK_BYTES = 12 << 20;
+
     /** With the others that are pinned at once, a seal's records stay within about a step of the node's memory. */
     private static final int STEP_BYTES_PER_RECORD = 1_280;
 
@@ -155,12 +158,13 @@ public final class SealWriter implements AutoCloseable {
     DataFile store(
             long tableId,
             ParquetFiles.Written written,
+            Form form,
             int level,
             LongSupplier basis,
             BooleanSupplier wanted,
             Trouble trouble) {
         try {
-            DataFile file = upload(tableId, written, level, basis, wanted, trouble);
+            DataFile file = upload(tableId, written, form, level, basis, wanted, trouble);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -178,13 +182,15 @@ public final class SealWriter implements AutoCloseable {
     private DataFile upload(
             long tableId,
             ParquetFiles.Written written,
+            Form form,
             int level,
             LongSupplier basis,
             BooleanSupplier wanted,
             Trouble trouble) {
-        ObjectStore.Priority priority = written.sizeBytes() <= RunningUploads.URGENT_BYTES
-                ? ObjectStore.Priority.URGENT
-                : ObjectStore.Priority.BACKLOG;
+        ObjectStore.Priority priority =
+                written.sizeBytes() <= (form == Form.ONE_FILE ? URGENT_QUICK_BYTES : RunningUploads.URGENT_BYTES)
+                        ? ObjectStore.Priority.URGENT
+                        : ObjectStore.Priority.BACKLOG;
         Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), level, written, priority);
         while (true) {
             try {

@@ -61,7 +61,7 @@ public final class TableSealer implements AutoCloseable {
     private static final long MAX_REST_MILLIS = 5_000;
 
     /** Of one seal's files. */
-    private static final int UPLOADS_AT_ONCE = 4;
+    private static final int UPLOADS_AT_ONCE = 3;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
@@ -502,7 +502,7 @@ public final class TableSealer implements AutoCloseable {
         boolean isFinal =
                 form == Form.FINAL && written.sizeBytes() >= services.settings().settledBytes();
         DataFile file = services.writer()
-                .store(tableId, written, isFinal ? 1 : 0, this::knownVersion, () -> !closed, uploading);
+                .store(tableId, written, form, isFinal ? 1 : 0, this::knownVersion, () -> !closed, uploading);
         return new FileEntry(file, Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT), 0, 0);
     }
 

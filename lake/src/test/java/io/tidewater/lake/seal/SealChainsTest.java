@@ -36,13 +36,24 @@ class SealChainsTest {
     void aWaitBehindABulkSealGoesOnWhenThatIsCommitted() {
         List<Change.Span> inFlight = take(bulk, 0);
         chains.hurry(1, 0);
-        assertThat(take(hurried, 0)).isEmpty();
+        chains.hurry(2, 500);
+        assertThat(take(hurried, 500)).isEmpty();
 
         commit(inFlight);
 
         assertThat(partitionsOf(hurried)).as("the next wait meets no bulk seal").containsExactly(0, 1, 2);
-        assertThat(hurried.shouldTake(ROWS, 1)).isTrue();
-        commit(take(hurried, 15_000));
+        assertThat(hurried.shouldTake(ROWS, 501)).isTrue();
+        commit(take(hurried, 15_500));
+        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void oneWaitForAWholeTableDoesNotKeepItHurried() {
+        List<Change.Span> inFlight = take(bulk, 0);
+        IntStream.range(0, PARTITIONS).forEach(partition -> chains.hurry(partition, partition));
+        commit(inFlight);
+        commit(take(hurried, 3_000));
+
         assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
     }
 

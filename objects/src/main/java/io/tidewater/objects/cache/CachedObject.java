@@ -5,10 +5,12 @@ import io.tidewater.spi.objects.CheckedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One object's sparse copy, in blocks. A block is absent, stored, or stored and trusted, and only trusted blocks are
- * handed out. Nothing here is fsynced: trust ends with the process, when the file changes behind this class's back, and
+ * handed out. Nothing here relies on a sync: trust ends with the process, when the file changes behind this class's back, and
  * with age, and is regained by reading the block against its checksum.
  *
  * <p>The file of checksums has 8 bytes for each block, big-endian: 1 if it is stored, then its CRC-32C.
@@ -141,6 +143,13 @@ final class CachedObject {
             checksums[block] = checksum(bytes, lengthOf(run.first(), block), lengthOf(block, block + 1));
         }
         admit(run.first(), run.end());
+    }
+
+    /** Only so that the kernel does not write gigabytes at once, later. */
+    void writeOut() throws IOException {
+        try (FileChannel file = FileChannel.open(data, StandardOpenOption.WRITE)) {
+            file.force(false);
+        }
     }
 
     /** Trusts the blocks that match their checksums, forgets the others, and returns the bytes forgotten. */

@@ -109,8 +109,13 @@ public final class DiskCache implements FileCache, AutoCloseable {
             metrics.gauge("cache_max_bytes", "The file cache's budget", space::maxBytes);
             metrics.gauge("cache_objects", "Objects in the file cache, whole or in part", space::objectCount);
             long verifyMillis = context.settings().get(VERIFY_INTERVAL);
-            Fetcher fetcher =
-                    new Fetcher(store, space, context.bytesFor(MemoryShare.FILE_FETCHES), verifyMillis, metrics);
+            Fetcher fetcher = new Fetcher(
+                    store,
+                    space,
+                    context.bytesFor(MemoryShare.FILE_FETCHES),
+                    verifyMillis,
+                    context.background().pacer(),
+                    metrics);
             Threads trimmer = Threads.virtual("cache-trim");
             context.background()
                     .repeat(

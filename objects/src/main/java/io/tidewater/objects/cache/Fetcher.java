@@ -10,6 +10,7 @@ import io.tidewater.objects.cache.CachedObject.Work;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.ObjectStore.Priority;
+import io.tidewater.spi.task.BulkPacer;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +39,14 @@ final class Fetcher {
 
     private final ObjectStore store;
     private final CacheSpace space;
+    private final BulkPacer pacer;
     private final long trustNanos;
     private final Semaphore urgentHeap;
     private final Semaphore otherHeap;
     private final LongAdder damaged;
 
-    Fetcher(ObjectStore store, CacheSpace space, long heapBytes, long trustMillis, Metrics metrics) {
+    Fetcher(ObjectStore store, CacheSpace space, long heapBytes, long trustMillis, BulkPacer pacer, Metrics metrics) {
+        this.pacer = pacer;
         this.store = store;
         this.space = space;
         this.trustNanos = TimeUnit.MILLISECONDS.toNanos(trustMillis);
@@ -114,10 +117,15 @@ final class Fetcher {
         CachedObject object = demand.slot().object();
         int length = object.lengthOf(run.first(), run.end());
         Semaphore heap = demand.priority() == Priority.URGENT ? urgentHeap : otherHeap;
+        boolean isBulk = demand.priority() != Priority.URGENT && length == CachedObject.MAX_RUN_BYTES;
         acquire(heap, length, demand);
         try {
             // Room is made after the download, so that reads which fail in an outage evict nothing.
             keep(demand, run, demand.source().read(object.offsetOf(run.first()), length));
+            if (isBulk) {
+                pacer.awaitTurn(length);
+                object.writeOut();
+            }
         } finally {
             heap.release(length);
         }

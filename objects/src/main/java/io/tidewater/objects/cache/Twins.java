@@ -14,6 +14,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.BulkPacer;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.BitSet;
@@ -64,6 +65,7 @@ final class Twins implements AutoCloseable {
             new Method<>(382, "cache.drop", Method.Lane.BULK, SPAN, Codecs.NOTHING);
 
     private final Peers peers;
+    private final BulkPacer pacer;
     private final ObjectStore store;
     private final CacheSpace space;
     private final Fetcher fetcher;
@@ -79,6 +81,7 @@ final class Twins implements AutoCloseable {
 
     Twins(NodeContext node, ObjectStore store, CacheSpace space, Fetcher fetcher) {
         this.peers = node.peers();
+        this.pacer = node.background().pacer();
         this.store = store;
         this.space = space;
         this.fetcher = fetcher;
@@ -165,12 +168,14 @@ final class Twins implements AutoCloseable {
             return recent.hasWork() ? PACE_MILLIS : Task.SLEEP;
         }
         Span whole = Span.whole(copy.key(), copy.sizeBytes());
+        long startNanos = System.nanoTime();
         try {
             Deadline.afterMillis(COPY_MILLIS).await(peers.call(copy.twin(), KEEP, whole, COPY_MILLIS));
             copiedBytes.add(copy.sizeBytes());
             if (!recent.copied(copy)) {
                 peers.send(copy.twin(), DROP, whole);
             }
+            pacer.giveWay(System.nanoTime() - startNanos);
             return 0;
         } catch (TidewaterException e) {
             LOG.debug("Node {} took no copy of {}", copy.twin(), copy.key(), e);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 record FileUpload(
         S3Calls calls,
         StorePolicy policy,
+        LongConsumer pace,
         Priority priority,
         String key,
         CheckedFile file,
@@ -36,11 +38,18 @@ record FileUpload(
 
     /** Only background work is cut off at its deadline. Otherwise each request has that long, however slow the link. */
     static FileUpload of(
-            S3Calls calls, StorePolicy policy, Priority priority, String key, CheckedFile file, Deadline deadline) {
+            S3Calls calls,
+            StorePolicy policy,
+            LongConsumer pace,
+            Priority priority,
+            String key,
+            CheckedFile file,
+            Deadline deadline) {
         long millis = deadline.remainingMillis();
         return new FileUpload(
                 calls,
                 policy,
+                priority == Priority.URGENT ? _ -> {} : pace,
                 priority,
                 key,
                 file,
@@ -100,6 +109,7 @@ record FileUpload(
     }
 
     private <T> T send(FilePart part, Function<RequestBody, T> request) {
+        pace.accept(part.length());
         AtomicLong sentBytes = new AtomicLong();
         Supplier<T> attempt = () -> part.send(sentBytes, request);
         return policy.perform(

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 record S3ObjectStore(
         S3Calls calls,
         StorePolicy policy,
+        LongConsumer pace,
         KeyBackoff conditionalPuts,
         LongAdder bytesRead,
         LongAdder bytesWritten,
@@ -38,7 +40,7 @@ record S3ObjectStore(
 
     @Override
     public ObjectStore at(Priority other) {
-        return new S3ObjectStore(calls, policy, conditionalPuts, bytesRead, bytesWritten, other);
+        return new S3ObjectStore(calls, policy, pace, conditionalPuts, bytesRead, bytesWritten, other);
     }
 
     @Override
@@ -64,7 +66,7 @@ record S3ObjectStore(
 
     @Override
     public void putFile(String key, CheckedFile file, Deadline deadline) {
-        FileUpload.of(calls, policy, priority, key, file, deadline).run();
+        FileUpload.of(calls, policy, pace, priority, key, file, deadline).run();
         bytesWritten.add(file.sizeBytes());
     }
 

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 
 /** Owns the connections and the policy of each endpoint in {@code store.url}. Making one sends no request. */
 public final class StoreClient implements AutoCloseable {
@@ -17,6 +18,11 @@ public final class StoreClient implements AutoCloseable {
     private final ObjectStore store;
 
     public StoreClient(Settings settings, Metrics metrics) {
+        this(settings, metrics, _ -> {});
+    }
+
+    /** @param pace is given the size of each request that uploads a file which is not urgent, and may hold it back */
+    public StoreClient(Settings settings, Metrics metrics, LongConsumer pace) {
         List<URI> urls = settings.get(StoreSettings.URL);
         int maxRequests = settings.get(StoreSettings.MAX_REQUESTS);
         long timeoutMillis = settings.get(StoreSettings.ATTEMPT_TIMEOUT);
@@ -33,8 +39,8 @@ public final class StoreClient implements AutoCloseable {
             S3Calls calls = new S3Calls(url, settings, credentials.provider());
             String labels = urls.size() == 1 ? "" : "{endpoint=\"" + endpoints.size() + "\"}";
             StorePolicy policy = new StorePolicy(maxRequests, timeoutMillis, calls::probe, metrics, labels);
-            endpoints.add(
-                    new S3ObjectStore(calls, policy, new KeyBackoff(), read, written, ObjectStore.Priority.URGENT));
+            endpoints.add(new S3ObjectStore(
+                    calls, policy, pace, new KeyBackoff(), read, written, ObjectStore.Priority.URGENT));
         }
         store = endpoints.size() == 1 ? endpoints.getFirst() : new ShardedStore(List.copyOf(endpoints));
     }

@@ -18,7 +18,8 @@ public final class EnginePart implements AutoCloseable {
     private EnginePart(NodeContext node, FileCache cache, DuckEngine engine, boolean ownsEngine) {
         this.engine = engine;
         this.ownsEngine = ownsEngine;
-        parquetFiles = new TableFiles(cache::scratchFile, node.memory());
+        parquetFiles = new TableFiles(
+                cache::scratchFile, node.memory(), node.background().pacer());
     }
 
     public static EnginePart start(NodeContext node, FileCache cache) {

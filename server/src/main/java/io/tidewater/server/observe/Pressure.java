@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 
 /** Whether this node has long been short of CPU, or is short of room for rows that are not durable, so that more should share its work. */
@@ -35,8 +36,10 @@ public final class Pressure implements Runnable {
     /**
      * The share of the CPU in use since its last call, a period ago. It is the machine's, since a virtual machine's network can
      * cost as much as the node. The compiler's is left out, since more nodes would only compile more.
+     *
+     * @param listener hears each figure too
      */
-    public static DoubleSupplier cpuShare(int cores) {
+    public static DoubleSupplier cpuShare(int cores, DoubleConsumer listener) {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         AtomicLong ownBefore = new AtomicLong();
@@ -45,8 +48,10 @@ public final class Pressure implements Runnable {
         return () -> {
             long own = TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime());
             long compiling = compiler == null ? 0 : compiler.getTotalCompilationTime();
-            return Math.max(system.getCpuLoad(), (own - ownBefore.getAndSet(own)) / periodMillis)
+            double share = Math.max(system.getCpuLoad(), (own - ownBefore.getAndSet(own)) / periodMillis)
                     - (compiling - compilingBefore.getAndSet(compiling)) / periodMillis;
+            listener.accept(share);
+            return share;
         };
     }
 

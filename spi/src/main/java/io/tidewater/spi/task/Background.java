@@ -27,6 +27,7 @@ public final class Background {
     final LongSupplier clockMillis;
     volatile LongFunction<String> tableNames = Long::toString;
 
+    private final BulkPacer pacer = new BulkPacer(System.nanoTime());
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("background-timer").factory());
 
@@ -40,6 +41,10 @@ public final class Background {
         timer.setRemoveOnCancelPolicy(true);
         timer.setKeepAliveTime(10, TimeUnit.SECONDS);
         timer.allowCoreThreadTimeOut(true);
+    }
+
+    public BulkPacer pacer() {
+        return pacer;
     }
 
     /** Lets the log name tables. */

@@ -1,0 +1,92 @@
+package io.tidewater.spi.task;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Spreads out a node's bulk writes, to its disk and to the store, so that the log's do not queue behind them. Their shared rate starts low
+ * after a pause, rises while it is used, and falls while the log's syncs are slow. It also holds back what can wait while CPU is short.
+ * Any thread may call. journal/seal-once.md has the reasons.
+ */
+public final class BulkPacer {
+    /** In bytes a nanosecond, which is gigabytes a second. */
+    private static final double START_RATE = 0.1;
+
+    private static final double MIN_RATE = 0.03;
+    private static final double MAX_RATE = 4;
+
+    /** No caller is held below this rate, so a disk that is always slow does not stop seals. */
+    private static final double FLOOR_RATE = 0.04;
+
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long DOUBLING_NANOS = 2 * SECOND_NANOS;
+    private static final long HALVING_NANOS = SECOND_NANOS / 4;
+    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final double SHORT_CPU_SHARE = 0.9;
+
+    /** So work that gives way still runs for a third of the time. */
+    private static final int RESTS_PER_WORK = 2;
+
+    private volatile LongSupplier syncDelayNanos = () -> 0;
+    private volatile boolean isCpuShort;
+
+    // Guarded by this.
+    private double rate = START_RATE;
+    private long ratedNanos;
+    private long freeNanos;
+
+    public BulkPacer(long nowNanos) {
+        ratedNanos = nowNanos;
+        freeNanos = nowNanos;
+    }
+
+    /** @param delayNanos how much longer the log's recent syncs took than their bytes explain */
+    public void watchSyncs(LongSupplier delayNanos) {
+        syncDelayNanos = delayNanos;
+    }
+
+    /** Takes the share of the machine's CPU that has lately been in use. */
+    public void noteCpu(double share) {
+        isCpuShort = share > SHORT_CPU_SHARE;
+    }
+
+    /** Waits for the turn of a write of a few megabytes. An interrupt ends the wait, and stays set. */
+    public void awaitTurn(long bytes) {
+        pause(reserve(bytes, System.nanoTime()));
+    }
+
+    /** For work that can wait, between its steps and with nothing held. */
+    public void giveWay(long workedNanos) {
+        pause(isCpuShort ? Math.min(SECOND_NANOS, RESTS_PER_WORK * workedNanos) : 0);
+    }
+
+    /** Returns how long the write must wait. */
+    synchronized long reserve(long bytes, long nowNanos) {
+        double passedNanos = (double) (nowNanos - ratedNanos);
+        ratedNanos = nowNanos;
+        if (syncDelayNanos.getAsLong() > SLOW_SYNC_NANOS) {
+            rate = Math.max(MIN_RATE, rate * Math.pow(0.5, passedNanos / HALVING_NANOS));
+        } else if (nowNanos - freeNanos > SECOND_NANOS) {
+            rate = START_RATE;
+        } else if (freeNanos > nowNanos) {
+            rate = Math.min(MAX_RATE, rate * Math.pow(2, passedNanos / DOUBLING_NANOS));
+        } else {
+            // Unused, it drifts back to where it starts.
+            rate += (START_RATE - rate) * Math.min(1, (double) (nowNanos - freeNanos) / DOUBLING_NANOS);
+        }
+        long waitNanos = Math.clamp(freeNanos - nowNanos, 0, (long) (bytes / FLOOR_RATE));
+        freeNanos = Math.max(freeNanos, nowNanos + waitNanos + (long) (bytes / rate));
+        return waitNanos;
+    }
+
+    private static void pause(long nanos) {
+        long endNanos = System.nanoTime() + nanos;
+        for (long left = nanos;
+                left > 0 && !Thread.currentThread().isInterrupted();
+                left = endNanos - System.nanoTime()) {
+            LockSupport.parkNanos(left);
+        }
+    }
+}

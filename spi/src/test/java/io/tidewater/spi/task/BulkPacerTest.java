@@ -1,0 +1,42 @@
+package io.tidewater.spi.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BulkPacerTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final BulkPacer pacer = new BulkPacer(0);
+    private long nowNanos;
+
+    @Test
+    void aBurstStartsSlowlyAndABacklogSoonGoesFast() {
+        assertThat(megabytesIn(1)).isBetween(100L, 130L);
+        megabytesIn(7);
+        assertThat(megabytesIn(1)).isGreaterThan(1_500);
+
+        nowNanos += 2 * SECOND_NANOS;
+        assertThat(megabytesIn(1)).isBetween(100L, 130L);
+    }
+
+    @Test
+    void slowSyncsHoldAWriterToItsFloor() {
+        megabytesIn(5);
+        pacer.watchSyncs(() -> 20_000_000);
+        megabytesIn(2);
+        assertThat(megabytesIn(10)).isBetween(390L, 410L);
+
+        pacer.watchSyncs(() -> 0);
+        megabytesIn(4);
+        assertThat(megabytesIn(1)).isGreaterThan(100);
+    }
+
+    private long megabytesIn(int seconds) {
+        long megabytes = 0;
+        for (long endNanos = nowNanos + seconds * SECOND_NANOS; nowNanos < endNanos; megabytes++) {
+            nowNanos += pacer.reserve(1_000_000, nowNanos);
+        }
+        return megabytes;
+    }
+}
