@@ -1,0 +1,62 @@
+# Sealing a row once
+
+**Problem.** In the burst, ten `durable` writes a second each sealed their whole table, and every other seal ended at 64 MiB. So every row was merged at once, and a backfill's rows again later.
+Seals and merges took 1.45 of 9 cores, and their uploads and fetches more.
+
+## What was built
+
+- **Two chains.** A wait hurries only its partition. The others are sealed every 15 s, or at 384 MiB.
+- **Days in the seal.** A sample finds the days that deserve a file, so a backfill loses its first rewrite. The second stays: a day's file has about 10 MB.
+- **Final files.** A seal that will reach the settled size, judging by the last one, is sorted whole and never merged.
+- **A pacer**, since large seals come in bursts.
+
+A bulk seal takes seconds, and a wait for one of its partitions must sit that out. So a partition stays hurried after a wait, and if waits keep coming for new partitions, the whole table is hurried as before.
+A rare wait on a very busy table can be seconds slower than it was. Overtaking the bulk seal would void all its work, and was not built.
+
+*A wrong guess.* At first any wait that met a bulk seal hurried the table for 15 s. The one wait at the end of the benchmark's warm-up probably did just that, since half of all rows were still merged.
+
+## Sorting 6 million rows in 90 MB
+
+A seal is sorted in slices. Cut as the rows come, a settled file would be six sorted stretches, and every later lookup would read six pages of it. So slices can be ranges of keys, found from a sample.
+Nanoseconds of thread CPU for each row, the range of the last four of six rounds, on a busy machine. The batches lay spread over three times their size, as in a log.
+
+| Shape | Seals of 64 MiB, as before | Every slice a range of days and keys | Cut as they come, days regrouped | The same, by key |
+|---|---|---|---|---|
+| 5,000 rows a batch, random keys | 102 to 189 | 160 to 200 | **87 to 168** | 164 to 190 |
+| 125 rows, 12 columns, neighbouring keys | 241 to 298 | 230 to 258 | 161 to 217 | **216 to 266** |
+| 5,000 rows over 14 days | 81 to 139, unsplit | 246 to 281 | **97 to 118** | |
+| 40 rows, random keys | 157 to 243 | 440 to 518 | **154 to 208** | |
+| 8 rows | 424 to 669 | 471 to 734 | **406 to 519** | |
+| Texts of 500 bytes | 2,365 to 3,487 | 3,795 to 4,458 | **2,805 to 3,185** | |
+| 100 columns | 1,682 to 2,562 | 2,632 to 3,344 | **1,479 to 1,643** | |
+
+The second column is the commit "Slice every large seal by day and key". We had reckoned its repeated passes by bandwidth, at 30 ns. But each pass misses the cache and the TLB anew for each batch, and for the backfill
+that cost most of the merge that it saved. So ranges of keys are now only for files that stay, where they replace a merge of 220 to 350 ns. Copying each range out in one pass would need the seal's size in memory.
+
+A profile of the old seal had a fifth of its time in two waits for memory: a batch's header, and then its values. The loader now touches 32 batches ahead. That was not timed by itself, but is the likely
+gain of the third column. Reading a row of 40 bytes once would take about 4 ns, and sorting and packing nine columns in cache perhaps 40, so seals are still two to three times off their floor, and tiny batches ten times.
+
+## The burst
+
+`bench/measure halyard-burst:45 --warmup 15 --set node.real_time=false`, alternately on an idle 32-core machine, **without the pacer** and with the wrong guess above. Every answer was right. The host was short of CPU in the second run before.
+
+| | Before | "Seal rows once" |
+|---|---|---|
+| Thousand rows for each CPU-second, without later merges | 358; 295; 436 | 421; 469; 422 |
+| Million rows merged | 254; 257; 256 | 122; 119; 111 |
+| Ack p99, ms | 73; 4,960; 24 | 1,696; 67; 255 |
+| Durable ack p50, ms | 901; 3,607; 831 | 883; 782; 842 |
+| Durable ack p99, ms | 1,434; 6,025; 1,230 | 2,732; 1,606; 1,578 |
+| Durable lag p99, s | 15 | 23; 19; 19 |
+| A node's resident GiB, with the mapped log | 3.2 | 6 |
+
+The tails got worse. Three nodes now upload up to 24 parts of 16 MiB at the same moment, to a stand-in store on the log's disk, and the log grows to three times its size during so short a run.
+
+**Durable acknowledgments gain little**, since they are mostly [the commit's round trips](store-path.md), and miss 1 s at p99 even under a light load.
+
+## The pacer
+
+A fixed rate would either slow the drain after an outage or do nothing for a burst. So the rate starts low after each pause and doubles while writers wait for it. It halves four times a second while the log's syncs are slow,
+and a floor for each stream keeps seals going on a disk that is always slow. Paced files are synced as they are written. Saved pieces of views are not, nor copies of a backlog.
+
+While CPU is short, large merges rest between slices. Lower thread priority would make them hold their memory for longer, which seals wait for. That rest was not measured.
