@@ -18,6 +18,9 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.protocol.WriteAck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +51,9 @@ class LedgerTest {
     private Ledger ledger;
     private Pool pool;
     private long[] positions;
+
+    @TempDir
+    private Path directory;
 
     @AutoClose
     private ReferenceTable table;
@@ -183,8 +190,12 @@ class LedgerTest {
         assertThat(complaints).isNotEmpty().allMatch(complaint -> complaint.contains("fell from"));
     }
 
-    private void open(int tableIndex) throws SQLException {
-        spec = WorkloadFile.read("halyard-burst").scaled(0.002).tables().get(tableIndex);
+    private void open(int tableIndex) throws SQLException, IOException {
+        Path everyKind = Files.writeString(directory.resolve("workload.json"), """
+                {"extends": "halyard-burst", "tables": [{"name": "meter_readings", "reads":
+                  [{"name": "lookup", "kind": "lookup", "per_second": 1, "window_seconds": 300}]}]}
+                """);
+        spec = WorkloadFile.read(everyKind.toString()).scaled(0.002).tables().get(tableIndex);
         table = new ReferenceTable(spec);
         pool = new Pool(spec, random);
         ledger = new Ledger(TABLE_ID, spec, SHARD, verdict);
