@@ -370,6 +370,7 @@ final class BatchExecution<S, P> {
                 Objects.requireNonNull(alarm).cancel(false);
                 if (rounds == 1) {
                     hedgeDelay.record(System.nanoTime() - startNanos);
+                    snapshot.noteSlowest(node);
                 }
                 lastNode = rounds == 1 || round.fetches() ? node : lastNode;
                 advance();

@@ -36,6 +36,9 @@ public interface ReadSource<S, P> {
         @Nullable
         Map<String, List<P>> assign(List<P> splits, Set<String> avoided);
 
+        /** Hears which node's response ended the first round. */
+        default void noteSlowest(String node) {}
+
         /** A read's whole result, from the rows of its splits and its hot rows. It may be asked for after {@link #close}. */
         default @Nullable List<ColumnBatch> complete(Cut cut, List<ColumnBatch> rows) {
             return rows;

@@ -128,9 +128,13 @@ final class ReadPlanner {
                 runningReaders(members).filter(node -> !failed.contains(node)).collect(Collectors.toSet());
         return parts.stream().collect(Collectors.groupingBy(part -> {
             String writer = part.file().writer();
-            boolean byWriter = part.file().level() == 0
-                    ? ReplicaSelector.isRunning(members.get(writer)) && !failed.contains(writer)
-                    : readers.contains(writer);
+            Member member = members.get(writer);
+            // A writer that is cold or slow is the second choice. It may have the only copy outside the store.
+            boolean byWriter = readers.contains(writer)
+                    || (member != null
+                            && member.state().isRunning()
+                            && !failed.contains(writer)
+                            && (member.duty() == Member.Duty.ON ? part.file().level() == 0 : !failed.isEmpty()));
             return byWriter
                     ? writer
                     : Rendezvous.first(readers, part.file().key()).orElse(self);

@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Lets lookups and small rollups of a table run in batches. Their base snapshot is a catalog version, or the last answer to the same rollup. */
@@ -65,6 +66,7 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
     private final Catalog catalog;
     private final RepeatedRollups rollups;
     private final Worker worker;
+    private final HotFiles hotFiles;
 
     public ScanSource(String self, Cluster cluster, Catalog catalog, RepeatedRollups rollups, Worker worker) {
         this.self = self;
@@ -72,6 +74,8 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
         this.catalog = catalog;
         this.rollups = rollups;
         this.worker = worker;
+        this.hotFiles =
+                new HotFiles(self, file -> worker.fetchWhole(file.key(), file.sizeBytes()), Deadline.nowMillis());
     }
 
     /** Null unless Java can do all that the request asks. Its cut has no positions yet. */
@@ -167,7 +171,18 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
 
         @Override
         public @Nullable List<DataFile> splitsFor(ReadParameters parameters) {
-            return version.filesAtHand(parameters.filters(), MAX_FILES);
+            List<DataFile> files = version.filesAtHand(parameters.filters(), MAX_FILES);
+            if (files != null && isLookup) {
+                hotFiles.noteLookup(files, Deadline.nowMillis());
+            }
+            return files;
+        }
+
+        @Override
+        public void noteSlowest(String node) {
+            if (isLookup) {
+                hotFiles.noteSlowest(node);
+            }
         }
 
         @Override
@@ -182,7 +197,15 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
                                 && parts.stream().mapToLong(FilePart::bytes).sum() > MAX_BYTES_OF_NODE)) {
                     return null;
                 }
-                assigned.put(share.getKey(), parts.stream().map(FilePart::file).toList());
+                for (FilePart part : parts) {
+                    String reader = isLookup
+                            ? hotFiles.readerOf(
+                                    part.file(),
+                                    share.getKey(),
+                                    ThreadLocalRandom.current().nextDouble())
+                            : share.getKey();
+                    assigned.computeIfAbsent(reader, _ -> new ArrayList<>()).add(part.file());
+                }
             }
             return assigned;
         }

@@ -47,6 +47,7 @@ public final class Worker implements AutoCloseable {
     private static final int ROLLUP_WORTH_CORES = 4;
 
     private static final long MAX_ROLLUP_ROWS = 50_000_000;
+    private static final long FETCH_MILLIS = 30_000;
     private static final int MAX_FETCHING_TASKS = 384;
     private static final int MAX_TASKS = MAX_FETCHING_TASKS + 128;
 
@@ -64,10 +65,13 @@ public final class Worker implements AutoCloseable {
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("scan-", 0).daemon().factory());
+    private final Threads fetcher = Threads.platform("scan-fetch", 1);
+    private final FileCache cache;
     private final SpareTime spareTime;
     private final LongAdder tasks;
 
     public Worker(NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
+        this.cache = cache;
         long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.bytesFor(MemoryShare.BACKLOG_STRETCH));
         ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memory());
         copies = new BacklogCopies(
@@ -140,6 +144,17 @@ public final class Worker implements AutoCloseable {
         return first.resultNow();
     }
 
+    /** Brings all of a file into the cache, one file at a time. It fails for one that would take over an eighth of that. */
+    public CompletableFuture<?> fetchWhole(String key, long sizeBytes) {
+        return fetcher.supply(() -> {
+            if (sizeBytes > cache.capacityBytes() / 8) {
+                throw QueryErrors.of(ErrorCode.TOO_LARGE, "The file is too large for another copy");
+            }
+            cache.open(key, sizeBytes, Deadline.afterMillis(FETCH_MILLIS)).close();
+            return key;
+        });
+    }
+
     /** Stops the tasks of a coordinator that has gone. */
     public void abandon(String coordinator) {
         running.values().stream()
@@ -150,6 +165,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void close() {
         sweeper.close();
+        fetcher.close();
         threads.shutdown();
         running.values().forEach(Worker::stop);
         try {
