@@ -47,6 +47,10 @@ Closed-loop lookups with tokens, 512 readers and every answer checked, ran in tu
 | Without mirrors | 3,127; 3,419; 4,064 | 5,318; 4,874; 9,608 |
 | With mirrors | 32,979; 28,479; 33,045 | 37,648; 20,312; 82,948 |
 
+On eight cores of a machine with a load average of 90, `bench-reads native native` gave 41,705 and 61,550 for 0.4.0, and from 43,287 to 53,893 in two runs of the new build. Another run of 0.4.0 printed nothing. So with mirrors, a difference is neither shown nor ruled out.
+
+The simulation caught all nine bugs planted in `BatchProgress`. The fault checker found no violation in two runs with eight finders and `--tight`, of 119,944 and 75,241 operations. They had only a few faults each, since four recoveries took 44 to 66 s, for a cause that was not found.
+
 ## What is now written once
 
 | Logic | Was in | Is in |
