@@ -32,7 +32,7 @@ Two million rows, a local cluster on four cores of a busy machine, the last of t
 | `WHERE d / 2 > 1` | 82 | 1,794 |
 | `avg(d / (n + 1))` | 88 | 3,587 |
 
-Not tried: `floor`, `round` and comparisons could take a DOUBLE estimate, and call Java only near a boundary.
+Not tried: comparisons could take a DOUBLE estimate, and call Java only near a boundary.
 
 ## What else differed
 
@@ -49,4 +49,18 @@ Wrong guesses: a UNION that holds a null casts to the text `NULL`; and `count(q)
 
 A subquery's or view's column keeps a quotient's value and loses its scale, which PostgreSQL takes as the least scale of a further quotient. So
 `SELECT q / 0.3 FROM (SELECT 1 / 2.0 AS q) s` had 16 places here and 20 there, while we guessed the scale. Refusing all such statements would end every average of averages.
-Now such a quotient is a range, which fails unless rounding or a comparison makes one value of it. A hidden column for the scale would answer more, and was not built.
+Now such a quotient is a range, which fails unless rounding or a comparison makes one value of it.
+
+That still refused `SELECT avg(a) FROM (SELECT avg(x) AS a ...)`, which BI tools write all day. The value nearly tells the scale, but not for 0 or for a first group of 1, as in 1.5,
+so inferring it would fail on some days' data only. `DigitColumns` adds the digits to the subquery as a column. It translates twice, so that statements which need no scale keep their plans.
+
+## Rounded quotients
+
+`floor`, `ceil`, `trunc` and `round` of a quotient need no text: `WholeQuotients` has the proof. A DOUBLE estimate with Java near a boundary would not do, since readings lie exactly on Grafana's boundaries.
+For `floor(extract(epoch FROM ts) / 300) * 300` as a group key over two million rows, on a busy machine, `float8` took 0.07 to 0.19 s.
+Shifting the operands as wide decimals took 0.6 s, and shifting them as DOUBLEs 0.07 to 0.16 s.
+
+## Long parameters
+
+asyncpg sends the float 2.675 as 2.67499999999999982236..., which PostgreSQL stores as 2.67. Taking its shortest spelling gave 2.68, and refusing it broke ordinary INSERTs.
+Now such a parameter becomes a constant, or text if it is a whole value of an INSERT. Through DuckDB that text cost 7 ms a row, against 0.3 for a short decimal, so `PlainValues` rounds it.

@@ -19,7 +19,7 @@ SELECT q * 1000000000, greatest(q, 1), q > 1 FROM (SELECT price / n AS q FROM bi
 SELECT to_timestamp(n / 2.0), interval '1 hour' * (n / 2.0), to_char(price / 3, '99999990.00'), json_build_object('q', n / 2.0) FROM bills ORDER BY id
 FAILS SELECT {{price / 0.0|price / 3 % 0|sqrt(-price)|0.0 ^ -n}} FROM bills
 REFUSED SELECT {{ln(price)|exp(n / 2.0)|log(price)|log(2, id)|price ^ 0.5|(SELECT price / 7e12)|(SELECT (n / 3e19::float)::numeric)|stddev(DISTINCT n)}} FROM bills GROUP BY id, n, price ORDER BY id
-REFUSED SELECT {{q / 0.3|q::text|sqrt(q)|q / 0.3 = 1.6666666666666667|round(q / 0.3, 18)|sum(q * 1) OVER () / 0.3}} FROM (SELECT 1 / 2.0 AS q) halves
+SELECT {{q / 0.3|q::text|sqrt(q)|q / 0.3 = 1.6666666666666667|round(q / 0.3, 18)|sum(q * 1) OVER () / 0.3}} FROM (SELECT 1 / 2.0 AS q) halves
 SELECT round(avg(q), 2), (sum(q * 2) / 7)::numeric(12,2), avg(q) > 1, sum(q), floor(max(q) / 7) FROM (SELECT price / n AS q FROM bills) u
 SELECT q / 4 FROM (SELECT 1 / 2.0 AS q) halves
 
@@ -30,6 +30,28 @@ SELECT n, avg(price), sum(price) / sum(sum(price)) OVER (), avg(avg(price)) OVER
 CREATE MATERIALIZED VIEW mean_bills AS SELECT n, avg(big) AS big, avg(price) AS price, round(sum(price) / 3, 2) AS third, sum(price / 7) AS weekly, stddev(price) FROM bills GROUP BY n
 CREATE VIEW unit_bills AS SELECT id AS n, price / n AS unit FROM bills
 SELECT * FROM {{mean_bills|unit_bills}} ORDER BY n
+
+-- Rounded quotients, on both sides of the size at which a DOUBLE stops being exact
+SELECT {{floor(|ceil(|trunc(|round(|sign(}}({{0|4499999999999000|-9007199254740993|90000000000000000}} + g) / {{2::numeric|-300::numeric|4499999999999001::numeric}}) FROM generate_series(-1500, 1500) g(g) ORDER BY g
+SELECT {{round|trunc}}(g * {{0.001|3000000000.007}} / {{7|0.4|-0.0003}}, {{0|2|9}}) FROM generate_series(-1500, 1500) g(g) ORDER BY g
+SELECT floor(extract(epoch FROM {{timestamp '2027-01-05'|timestamptz '1969-12-31 00:00+00'|timestamp '9999-01-01'}} + n * interval '1 microsecond') / 300) * 300 AS time, count(*) FROM bills GROUP BY 1 ORDER BY 1
+FAILS SELECT floor(price / (n - 7)) FROM bills
+
+-- As a BI tool writes them
+SELECT {{avg(a)|sum(a) / count(*)|max(a) / min(a)|stddev(a)|avg(coalesce(a, 0))|sum(a * c) / sum(c)|avg(a) FILTER (WHERE c > 1)}} FROM (SELECT n, avg({{price|id}}) AS a, count(*) AS c FROM bills GROUP BY n) AS "source"
+WITH daily(k, a) AS (SELECT n, avg(id) FROM bills GROUP BY 1) SELECT d.k, 100 * (d.a - e.a) / nullif(e.a, 0), d.a / sum(d.a) OVER () FROM daily d {{|LEFT}} JOIN daily e ON d.k > e.k ORDER BY 1, 2
+WITH daily AS (SELECT n, avg(id) AS a FROM bills GROUP BY 1) SELECT {{*|d.*|n}}, round(a / 3, 2) FROM daily d {{|NATURAL JOIN daily e}} ORDER BY n
+SELECT * FROM (SELECT avg(a) FROM (SELECT s.a FROM (SELECT avg(id) AS a FROM bills GROUP BY n) s WHERE a > 1) t) u LIMIT 1000
+SELECT a, round(a / 3, 2), count(*) FROM (SELECT avg(id) AS a FROM bills GROUP BY n) s GROUP BY {{a|1|s.a}} ORDER BY 1
+SELECT avg(unit), sum(unit) / 3, max(unit) FROM unit_bills
+SELECT round(avg(price), 2) FROM mean_bills
+SELECT n, 100.0 * count(*) / sum(count(*)) OVER (), round(100.0 * sum(price) / nullif((SELECT sum(price) FROM bills), 0), 1), count(price)::numeric / count(*) FROM bills GROUP BY n ORDER BY 2 DESC, 1
+SELECT {{DISTINCT|}} floor(price / 2.5) * 2.5 AS bin, id / 3.0 FROM bills ORDER BY 1, 2
+SELECT count(DISTINCT price / n), count(DISTINCT round(price / n, 1)) FROM bills
+SELECT floor((price - 0.0) / 12.5) * 12.5 + 0.0, avg(n) FROM bills GROUP BY floor((price - 0.0) / 12.5) * 12.5 + 0.0 ORDER BY floor((price - 0.0) / 12.5) * 12.5 + 0.0
+CREATE MATERIALIZED VIEW binned_bills AS SELECT floor(price / 2.5) AS bin, sum(round(price / 7, 2)) AS weekly FROM bills GROUP BY 1
+SELECT * FROM binned_bills ORDER BY 1
+REFUSED SELECT q / 0.3 FROM (SELECT {{DISTINCT 1 / 2.0 AS q|1 / 2.0 AS q UNION ALL SELECT 1 / 2.0}}) halves
 
 -- Decimals of several scales
 SELECT * FROM (VALUES (1::numeric(38,0)), (1.25), ((SELECT sum(0.5) FROM bills))) q ORDER BY 1

@@ -53,12 +53,14 @@ final class Blocks {
     private final Translator.Catalog catalog;
     private final SqlDialect dialect;
     private final Expressions expressions;
+    private final DigitColumns digitColumns;
 
     /** No two of a confined statement have one name. */
     private final Map<String, Columns> ctes = new HashMap<>();
 
-    Blocks(Terms terms, Translator.Catalog catalog, SqlDialect dialect) {
+    Blocks(Terms terms, Translator.Catalog catalog, SqlDialect dialect, DigitColumns digitColumns) {
         this.terms = terms;
+        this.digitColumns = digitColumns;
         this.catalog = catalog;
         this.dialect = dialect;
         expressions = new Expressions(terms, this, dialect);
@@ -67,7 +69,7 @@ final class Blocks {
     Block translate(Query query, @Nullable Namespace outer) {
         SqlDialect own = catalog.dialectOfView(query).orElse(dialect);
         if (own != dialect) {
-            return new Blocks(terms, catalog, own).translate(query, null);
+            return new Blocks(terms, catalog, own, digitColumns).translate(query, null);
         }
         List<Query.Cte> translated =
                 query.ctes().stream().map(cte -> cte(cte, outer)).toList();
@@ -132,12 +134,21 @@ final class Blocks {
         }
         Columns columns = ofSubquery(block, alias);
         ctes.put(cte.name(), columns);
-        return new Query.Cte(cte.name(), listed(columns, alias), block.query(), cte.recursive(), cte.materialization());
+        return new Query.Cte(
+                cte.name(),
+                listed(columns, alias),
+                withDigits(cte.query(), block, columns),
+                cte.recursive(),
+                cte.materialization());
     }
 
     private Columns ofSubquery(Block block, Relation.Alias alias) {
         Columns columns = named(block.columns(), alias);
         return dialect == SqlDialect.POSTGRES ? Columns.of(Labels.apart(columns.list())) : columns;
+    }
+
+    private Query withDigits(Query written, Block block, Columns columns) {
+        return dialect == SqlDialect.POSTGRES ? digitColumns.attach(written, block, columns.list()) : block.query();
     }
 
     private List<String> listed(Columns columns, Relation.Alias alias) {
@@ -369,13 +380,14 @@ final class Blocks {
                 Block block = translate(query, outer);
                 Columns columns = ofSubquery(block, alias);
                 Relation.Alias apart = new Relation.Alias(alias.name(), listed(columns, alias), alias.sample());
-                yield new From(new Relation.Derived(block.query(), apart), columns);
+                yield new From(new Relation.Derived(withDigits(query, block, columns), apart), columns);
             }
             case Relation.Values values -> values(values, outside);
             case Relation.TableFunction function -> function(function, outside);
             case Relation.Join join -> join(join, outer);
             case Relation.Pivot pivot -> {
                 From source = relation(pivot.source(), outer);
+                DigitColumns.forbidBeside(source.columns().list());
                 Namespace names = new Namespace(source.columns(), outer);
                 Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(
                         expr -> expressions.translate(expr, names).expr());
@@ -416,7 +428,7 @@ final class Blocks {
                 : new Columns(() -> switch (catalog.table(name).orElse(null)) {
                     case null -> List.of();
                     case Translator.Defined(Query query, Translator.Catalog own) ->
-                        new Blocks(terms, own, SqlDialect.POSTGRES)
+                        new Blocks(terms, own, SqlDialect.POSTGRES, new DigitColumns())
                                 .translate(query, null)
                                 .columns()
                                 .list();
@@ -500,6 +512,9 @@ final class Blocks {
         From right = relation(join.right(), new Namespace(left.columns(), outer));
         Columns both = new Columns(
                 () -> joined(join, left.columns().list(), right.columns().list()));
+        if (join.match() == Relation.Join.Match.NATURAL) {
+            DigitColumns.forbidBeside(both.list());
+        }
         if (join.type() == Relation.Join.Type.FULL) {
             // Listing them refuses a column that DuckDB would round.
             both.list();

@@ -141,7 +141,9 @@ final class Calls {
             if (call.name().equals("sum") && value.kind() == Kind.FLOAT4) {
                 return terms.cast(own, "REAL");
             }
-            if (isStatistic ? terms.require(value).compareTo(Kind.NUMERIC) <= 0 : value.digits() != null) {
+            if (isStatistic
+                    ? terms.require(value).compareTo(Kind.NUMERIC) <= 0
+                    : value.digits() != null || (!call.distinct() && value.spelling() != null)) {
                 return numerics.aggregate(
                         call.name(),
                         call.distinct(),
@@ -252,7 +254,7 @@ final class Calls {
 
     /** It has the type of its first operand, but compares the two as {@code =} does. */
     private Term nullIf(Term plain, List<Term> operands) {
-        if (Numerics.vary(operands)) {
+        if (Numerics.varyAsChoices(operands)) {
             return numerics.of(terms.fill(
                     "CASE WHEN $2 = 0 THEN NULL ELSE $1 END",
                     numerics.digits(operands.getFirst()),

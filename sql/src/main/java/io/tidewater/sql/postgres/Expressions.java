@@ -55,12 +55,15 @@ final class Expressions {
     }
 
     Term translate(Expr expr, Namespace names) {
+        if (rewrites) {
+            noteWholeRows(expr, names);
+        }
         return switch (expr) {
             case Expr.Name name -> {
                 if (rewrites) {
                     names.requireOneMeaning(name.path());
                 }
-                yield column(name, names);
+                yield column(name, names).spelledBy(() -> digitColumn(name, names));
             }
             case Expr.Positional(int index) ->
                 reference(
@@ -77,13 +80,36 @@ final class Expressions {
             case Expr.Subquery subquery -> subquery(subquery, names);
             default -> {
                 Term term = compound(expr, names, rewrites);
-                yield term.digits() != null
-                                && groupKeys.getOrDefault(names, List.of()).stream()
-                                        .anyMatch(key -> unqualified(key).equals(unqualified(expr)))
-                        ? term.withoutDigits()
-                        : term;
+                yield term.digits() != null && isGroupKey(expr, names) ? term.withoutDigits() : term;
             }
         };
+    }
+
+    private boolean isGroupKey(Expr expr, Namespace names) {
+        return groupKeys.getOrDefault(names, List.of()).stream()
+                .anyMatch(key -> unqualified(key).equals(unqualified(expr)));
+    }
+
+    /** Equal numbers may have different digits, so a column that makes groups has none. */
+    private Optional<Term> digitColumn(Expr.Name name, Namespace names) {
+        Expr bare = unqualified(name);
+        return names.inFrom(name.path())
+                .filter(column ->
+                        column.value().origin() != null && column.value().isPadded())
+                .filter(_ -> groupKeys.getOrDefault(names, List.of()).stream()
+                        .noneMatch(key -> unqualified(key).contains(bare::equals)))
+                .flatMap(column ->
+                        Optional.ofNullable(column.value().origin()).map(origin -> origin.digitsIn(column.relation())));
+    }
+
+    private static void noteWholeRows(Expr expr, Namespace names) {
+        DigitColumns.forbidBeside(
+                switch (expr) {
+                    case Expr.Name(List<String> path) -> names.columnsOf(path.getLast());
+                    case Expr.Star star -> star.relation().isEmpty() ? names.from() : names.columnsOf(star.relation());
+                    case Expr.Positional _ -> names.from();
+                    default -> List.of();
+                });
     }
 
     /** What a block computes from a group key must start from that key's DECIMAL, and not from its {@link Term#digits}. */
@@ -97,6 +123,9 @@ final class Expressions {
                     .filter(item -> key instanceof Expr.Name(List<String> path)
                             && Identifiers.same(item.name(), path.getLast()))
                     .forEach(item -> keys.add(item.value()));
+        }
+        if (select.groupBy().all()) {
+            items.forEach(item -> keys.add(item.value()));
         }
         groupKeys.put(names, keys);
     }

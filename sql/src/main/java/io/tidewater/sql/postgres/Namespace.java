@@ -91,15 +91,28 @@ final class Namespace {
     Supplier<Optional<Term>> lookUp(List<String> path) {
         int aliasCount = aliases.size();
         Supplier<Optional<Term>> outside = outer == null ? Optional::empty : outer.lookUp(path);
-        return () -> from().stream()
-                .filter(column -> column.isNamed(path.getLast()))
-                .filter(column -> path.size() == 1 || (path.size() == 2 && column.isOf(path.getFirst())))
-                .findFirst()
+        return () -> inFrom(path)
                 .or(() -> aliases.subList(0, aliasCount).reversed().stream()
                         .filter(alias -> path.size() == 1 && alias.isNamed(path.getFirst()))
                         .findFirst())
                 .map(Column::value)
                 .or(outside);
+    }
+
+    Optional<Column> inFrom(List<String> path) {
+        return from().stream()
+                .filter(column -> column.isNamed(path.getLast()))
+                .filter(column -> path.size() == 1 || (path.size() == 2 && column.isOf(path.getFirst())))
+                .findFirst();
+    }
+
+    /** Those of every relation with this alias, here or in an enclosing block. */
+    List<Column> columnsOf(String alias) {
+        List<Column> columns = new ArrayList<>();
+        for (Namespace level = this; level != null; level = level.outer) {
+            level.from().stream().filter(column -> column.isOf(alias)).forEach(columns::add);
+        }
+        return columns;
     }
 
     /** Refuses a name if DuckDB, which ignores case, would take another column than the one that it spells. */

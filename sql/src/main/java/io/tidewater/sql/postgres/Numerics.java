@@ -38,7 +38,7 @@ final class Numerics {
 
     /** The same for values of which one is chosen. There DuckDB would round a parameter to a wide decimal's scale. */
     static boolean varyAsChoices(List<Term> values) {
-        return vary(values)
+        return (values.stream().anyMatch(value -> value.spelling() != null) && Terms.common(values) == Kind.NUMERIC)
                 || (values.stream().anyMatch(Term::hasOpenScale)
                         && Terms.common(values) == Kind.NUMERIC
                         && values.stream().anyMatch(value -> value.sqlType().startsWith("DECIMAL(38,")));
@@ -46,7 +46,7 @@ final class Numerics {
 
     /** A number's text, with PostgreSQL's scale. */
     Term digits(Term value) {
-        Term digits = value.digits();
+        Term digits = value.spelling();
         if (digits != null) {
             return digits;
         }
@@ -105,7 +105,8 @@ final class Numerics {
     }
 
     Term arithmetic(String operation, Term left, Term right) {
-        return of(compute(operation, digits(left), digits(right)));
+        Term result = compute(operation, digits(left), digits(right));
+        return of(operation.equals("/") ? result.asQuotientOf(left, right) : result);
     }
 
     /** -1, 0 or 1. */
@@ -158,7 +159,7 @@ final class Numerics {
                     case "-/1" -> varies ? of(compute("*", digits(first), -1)) : null;
                     case "abs/1", "@/1" -> varies ? of(compute(name, digits(first), 0)) : null;
                     case "round/1", "trunc/1", "floor/1", "ceil/1", "ceiling/1", "sign/1" ->
-                        varies ? terms.cast(compute(name, digits(first), 0), decimal(0)) : null;
+                        varies ? rounded(name, first, 0) : null;
                     case "round/2", "trunc/2" -> varies ? rounded(name, first, last) : null;
                     case "sqrt/1" -> areNumeric(operands) ? of(compute(name, digits(first), 0)) : null;
                     case "^/2", "pow/2", "power/2" -> areNumeric(operands) ? arithmetic(name, first, last) : null;
@@ -180,10 +181,14 @@ final class Numerics {
     }
 
     private Term rounded(String name, Term value, Term places) {
-        Term digits = compute(name, digits(value), terms.cast(terms.cast(places, "INTEGER"), "TEXT"));
         return places.expr() instanceof Expr.Literal(Expr.Literal.Kind _, String text) && text.matches("[12]?\\d")
-                ? terms.cast(digits, decimal(Integer.parseInt(text)))
-                : of(digits);
+                ? rounded(name, value, Integer.parseInt(text))
+                : of(compute(name, digits(value), terms.cast(terms.cast(places, "INTEGER"), "TEXT")));
+    }
+
+    private Term rounded(String name, Term value, int places) {
+        Term general = terms.cast(compute(name, digits(value), places), decimal(places));
+        return WholeQuotients.rounded(terms, name, value, places, general);
     }
 
     /** An aggregate, from others that can be pushed down. {@code over} aggregates the same rows. */
@@ -213,7 +218,7 @@ final class Numerics {
     }
 
     private Term sum(Term value, BiFunction<String, Term, Term> over) {
-        Term digits = value.digits();
+        Term digits = value.spelling();
         if (digits == null || value.traits().isVolatile()) {
             return digits(over.apply("sum", value));
         }

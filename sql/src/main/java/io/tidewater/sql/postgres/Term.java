@@ -2,6 +2,7 @@ package io.tidewater.sql.postgres;
 
 import io.tidewater.sql.tree.Expr;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Term {
     private final @Nullable Supplier<Kind> findKind;
     private List<Term> fields = List.of();
     private @Nullable Term digits;
+    private Supplier<Optional<Term>> findSpelling = Optional::empty;
+    private DigitColumns.@Nullable Origin origin;
+    private WholeQuotients.@Nullable Operands quotientOf;
     private BooleanSupplier findPadded = () -> false;
     private @Nullable Boolean isPadded;
     private BooleanSupplier findOpenScale = () -> false;
@@ -71,6 +75,7 @@ final class Term {
     Term withKind(Supplier<Kind> other) {
         Term term = new Term(expr, traits, this::sqlType, other);
         term.digits = digits;
+        term.findSpelling = findSpelling;
         term.findPadded = this::isPadded;
         term.findOpenScale = this::hasOpenScale;
         return term;
@@ -85,6 +90,38 @@ final class Term {
     @Nullable
     Term digits() {
         return digits;
+    }
+
+    /** Its digits, or those that a subquery gives beside its DECIMAL. Only a rule that needs the scale asks for the latter. */
+    @Nullable
+    Term spelling() {
+        return digits == null ? findSpelling.get().orElse(null) : digits;
+    }
+
+    /** Changes this term, which must be new. */
+    Term spelledBy(Supplier<Optional<Term>> text) {
+        findSpelling = text;
+        return this;
+    }
+
+    /** Null unless it is a subquery's column. */
+    DigitColumns.@Nullable Origin origin() {
+        return origin;
+    }
+
+    void setOrigin(DigitColumns.@Nullable Origin item) {
+        origin = item;
+    }
+
+    /** Null unless it is the digits of a quotient. */
+    WholeQuotients.@Nullable Operands quotientOf() {
+        return quotientOf;
+    }
+
+    /** Changes this term, which must be new. */
+    Term asQuotientOf(Term dividend, Term divisor) {
+        quotientOf = new WholeQuotients.Operands(dividend, divisor);
+        return this;
     }
 
     /** Its digits if it has any, for a use that needs no DECIMAL. */
@@ -157,13 +194,15 @@ final class Term {
 
     /** The same value under a name, or as a subquery. There a string is text. */
     Term referredToAs(Expr reference, boolean mayAddNulls) {
-        return new Term(
+        Term term = new Term(
                         reference,
                         traits.isNeverNull() && !mayAddNulls ? Traits.NEVER_NULL : Traits.VALUE,
                         this::sqlType,
                         () -> string() == null ? kind() : Kind.TEXT)
                 .paddedIf(this::isPadded)
                 .openIf(this::hasOpenScale);
+        term.origin = origin;
+        return term;
     }
 
     /** Null unless it is a string literal. */

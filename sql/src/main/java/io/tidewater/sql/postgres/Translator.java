@@ -81,8 +81,12 @@ public final class Translator {
     public Query translate(Query query, SqlDialect dialect, Catalog catalog, List<String> targets, Deadline deadline) {
         Terms terms =
                 new Terms(probe -> bind(probe, deadline), template -> parse(template, deadline), catalog.isDescribed());
-        Blocks blocks = new Blocks(terms, catalog, dialect);
+        DigitColumns digitColumns = new DigitColumns();
+        Blocks blocks = new Blocks(terms, catalog, dialect, digitColumns);
         Blocks.Block block = blocks.translate(query, null);
+        if (digitColumns.startAdding()) {
+            block = blocks.translate(query, null);
+        }
         Query translated = targets.isEmpty() && catalog.isShown()
                 ? ShownNumerics.of(block.query(), block.items(), terms, false)
                 : blocks.beforeStoring(block, targets);
