@@ -147,6 +147,7 @@ final class LoadCommand extends Subcommand {
                 skippedColumns,
                 keepTotals);
         Target target = cluster.target();
+        Loader.warmUp(files);
         try (TidewaterClient client = target.newClient().build()) {
             new Loader(client, table, options, out(), err()).load(files);
         }

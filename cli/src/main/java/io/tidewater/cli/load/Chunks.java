@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,39 +17,51 @@ final class Chunks {
     private static final int CHUNK_BYTES = 1 << 20;
 
     private static final int BYTES_PER_VALUE = 16;
-    private static final int MAX_AT_ONCE = 4;
+    private static final int MAX_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+    interface RowSource {
+        /** Null at the end, however often it is asked. */
+        @Nullable
+        Row next() throws IOException;
+    }
 
     private Chunks() {}
 
     /** Reading fails with an {@link UncheckedIOException}. */
-    static Stream<List<Row>> of(Records records) {
-        return Stream.generate(() -> next(records)).takeWhile(chunk -> !chunk.isEmpty());
+    static Stream<Chunk> of(Records records) {
+        return Stream.generate(() -> next(records)).takeWhile(chunk -> chunk.size() > 0);
     }
 
     /** The results keep the chunks' order. */
-    static <R> Gatherer<List<Row>, ?, R> mapping(Function<List<Row>, R> work) {
+    static <R> Gatherer<Chunk, ?, R> mapping(Function<Chunk, R> work) {
         return Gatherers.mapConcurrent(MAX_AT_ONCE, work);
     }
 
-    private static List<Row> next(Records records) {
+    static Chunk cut(RowSource source) throws IOException {
         List<Row> rows = new ArrayList<>();
-        try {
-            for (long weight = 0; weight < CHUNK_BYTES; ) {
-                Row row = records.next();
-                if (row == null) {
-                    break;
-                }
-                rows.add(row);
-                List<@Nullable String> own = row.values()
-                        .subList(records.folderColumnCount(), row.values().size());
-                weight += BYTES_PER_VALUE * (1L + own.size());
-                for (String field : own) {
-                    weight += field == null ? 0 : field.length();
-                }
+        for (long weight = 0; weight < CHUNK_BYTES; ) {
+            Row row = source.next();
+            if (row == null) {
+                break;
             }
+            rows.add(row);
+            weight += BYTES_PER_VALUE * (1L + row.width());
+            for (int index = 0; index < row.width(); index++) {
+                String field = row.value(index);
+                weight += field == null ? 0 : field.length();
+            }
+        }
+        return Chunk.of(rows);
+    }
+
+    private static Chunk next(Records records) {
+        try {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("the load was stopped");
+            }
+            return records.nextChunk();
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
-        return rows;
     }
 }

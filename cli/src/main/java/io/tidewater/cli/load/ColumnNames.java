@@ -1,6 +1,9 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -15,6 +18,15 @@ final class ColumnNames {
     private static final Pattern NO_UNIT = Pattern.compile("[^\\p{S}%‰#]");
 
     private ColumnNames() {}
+
+    /** The table's column of this name, or else those whose names are alike. */
+    static List<Column> meantBy(String name, Schema table) {
+        return table.find(name)
+                .map(List::of)
+                .orElseGet(() -> table.columns().stream()
+                        .filter(column -> areAlike(column.name(), name))
+                        .toList());
+    }
 
     /** A name's words and signs, without regard to case, spaces or other punctuation. So {@code A+} is not {@code A-}. */
     static String comparable(String name) {

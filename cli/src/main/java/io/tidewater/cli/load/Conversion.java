@@ -1,11 +1,14 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.protocol.WrittenBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowAssembler;
 import java.io.IOException;
@@ -16,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,46 +31,88 @@ import org.jspecify.annotations.Nullable;
  */
 record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options, boolean spellsNumbers) {
     private static final int DIGITS_OF_A_REAL = 7;
+    private static final Pattern IN_ROW = Pattern.compile("(?s)Row (\\p{Nd}+)(, .*)");
+
+    /** Both count microseconds in UTC. */
+    private static final List<ColumnType> TIMES = List.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
 
     Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
         this(schema, readings, options, false);
     }
 
-    /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. Returns its size. */
-    int rehearse(List<Row> chunk) {
+    /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. */
+    Rehearsal.Made rehearse(Chunk chunk) {
         try {
-            BatchCheck.verify(toBatch(chunk), schema);
-            return chunk.size();
+            ColumnBatch batch = toBatch(chunk);
+            BatchCheck.verify(batch, schema);
+            return new Rehearsal.Made(this, batch);
         } catch (TidewaterException e) {
-            if (chunk.size() > 1) {
-                rehearse(chunk.subList(0, chunk.size() / 2));
-                rehearse(chunk.subList(chunk.size() / 2, chunk.size()));
-            }
-            String problem = chunk.size() > 1
-                    ? "%s to %d: these rows and their nulls are too large for one write"
-                            .formatted(chunk.getFirst().place(), chunk.getLast().number())
-                    : chunk.getFirst().place() + ", "
-                            + String.valueOf(e.getMessage()).replaceFirst("^Row 1, ", "");
+            Matcher inRow = IN_ROW.matcher(String.valueOf(e.getMessage()));
+            String problem = inRow.matches()
+                    ? chunk.row(Integer.parseInt(inRow.group(1)) - 1).place() + inRow.group(2)
+                    : "%s to %d: %s"
+                            .formatted(
+                                    chunk.row(0).place(),
+                                    chunk.row(chunk.size() - 1).number(),
+                                    e.code() == ErrorCode.TOO_LARGE
+                                            ? "the last of these rows, or all with their nulls, are too large for one write"
+                                            : e.getMessage());
             throw new UncheckedIOException(problem, new IOException(problem, e));
         }
     }
 
-    ColumnBatch toBatch(List<Row> chunk) {
+    boolean makesSameBatches(Conversion other) {
+        return readings.equals(other.readings)
+                && filled().columns().equals(other.filled().columns());
+    }
+
+    ColumnBatch toBatch(Chunk chunk) {
         RowAssembler rows = new RowAssembler(filled());
-        List<ColumnBuilder> targets =
-                readings.stream().map(reading -> rows.column(reading.name())).toList();
-        for (Row row : chunk) {
-            for (int column = 0; column < readings.size(); column++) {
-                Survey.Reading reading = readings.get(column);
+        List<Survey.Reading> texts = new ArrayList<>();
+        for (Survey.Reading reading : readings) {
+            ColumnVector vector = chunk.vectors().get(reading.index());
+            if (vector == null) {
+                texts.add(reading);
+            } else {
+                copy(vector, rows.column(reading.name()));
+            }
+        }
+        if (texts.isEmpty()) {
+            rows.endRows(chunk.size());
+        }
+        ColumnBuilder[] targets =
+                texts.stream().map(reading -> rows.column(reading.name())).toArray(ColumnBuilder[]::new);
+        while (rows.rowCount() < chunk.size()) {
+            Row row = chunk.row(rows.rowCount());
+            for (int column = 0; column < targets.length; column++) {
+                Survey.Reading reading = texts.get(column);
                 String field = row.value(reading.index());
                 Records.Form form = row.form(reading.index());
                 if (field != null && !Trial.isNull(field, form, reading.type(), options)) {
-                    add(rows, targets.get(column), field, form, reading);
+                    add(rows, targets[column], field, form, reading);
                 }
             }
             rows.endRow();
         }
         return rows.finish();
+    }
+
+    private static void copy(ColumnVector vector, ColumnBuilder target) {
+        ColumnType type = target.column().type();
+        if (vector.type().equals(type) || (TIMES.contains(vector.type()) && TIMES.contains(type))) {
+            target.addRows(
+                    new ColumnVector(vector.bytes(), type, vector.rowCount(), vector.hasNulls(), vector.bodyOffset()),
+                    0,
+                    vector.rowCount());
+            return;
+        }
+        for (int row = 0; row < vector.rowCount(); row++) {
+            try {
+                target.add(vector.valueAt(row));
+            } catch (IllegalArgumentException e) {
+                throw BatchCheck.invalidValue(row, target.column(), String.valueOf(e.getMessage()));
+            }
+        }
     }
 
     private void add(RowAssembler rows, ColumnBuilder target, String field, Records.Form form, Survey.Reading reading) {
@@ -99,7 +146,7 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
         return Double.valueOf(field);
     }
 
-    Optional<ColumnBatch> tryBatch(List<Row> chunk) {
+    Optional<ColumnBatch> tryBatch(Chunk chunk) {
         try {
             return Optional.of(toBatch(chunk));
         } catch (TidewaterException _) {
@@ -108,7 +155,7 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
     }
 
     /** The ways of reading the file like this by which a release before 0.4.0 may have made the batch of this chunk. */
-    List<Conversion> makersOf(WrittenBatch written, List<Row> chunk) {
+    List<Conversion> makersOf(WrittenBatch written, Chunk chunk) {
         return underEach(written.schemas()).stream()
                 .map(one -> new Conversion(one.schema, one.readings, options, true))
                 .filter(one -> one.tryBatch(chunk).filter(written::matches).isPresent())

@@ -66,7 +66,9 @@ record CsvLine(long number, List<String> fields, BitSet quoted) {
         @Override
         protected void handleField(int index, char[] text, int offset, int length, boolean inQuotes) {
             fields.add(new String(text, offset, length));
-            quoted.set(index, inQuotes);
+            if (inQuotes) {
+                quoted.set(index);
+            }
         }
 
         @Override

@@ -11,7 +11,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -91,7 +90,11 @@ final class CsvRecords implements Records {
     }
 
     @Override
-    public @Nullable Row next() throws IOException {
+    public Chunk nextChunk() throws IOException {
+        return Chunks.cut(this::next);
+    }
+
+    private @Nullable Row next() throws IOException {
         try {
             for (CsvLine line = nextAboveFooter(); line != null; line = nextAboveFooter()) {
                 if (isRow(line)) {
@@ -101,7 +104,8 @@ final class CsvRecords implements Records {
                     verifyEncoding(line);
                     verifyQuotes(line);
                     verifyWidth(line);
-                    return new Row(values(line), _ -> Form.FIELD, "line", line.number());
+                    @Nullable String[] values = values(line);
+                    return new Row(values.length, index -> values[index], _ -> Form.FIELD, "line", line.number());
                 }
                 passOver(line);
             }
@@ -219,7 +223,7 @@ final class CsvRecords implements Records {
                         .formatted(line.number()));
     }
 
-    private List<@Nullable String> values(CsvLine line) {
+    private @Nullable String[] values(CsvLine line) {
         // R opens its header with "" and quotes every text, so there a bare NA is a missing value in any column.
         boolean fromR = names.getFirst().isEmpty() && header.quoted().get(0);
         @Nullable String[] values = new String[names.size()];
@@ -234,7 +238,7 @@ final class CsvRecords implements Records {
         if (names.getFirst().isEmpty() && isRowLabel(line.fields().getFirst())) {
             values[0] = null;
         }
-        return Arrays.asList(values);
+        return values;
     }
 
     /** pandas counts its rows from 0, and R from 1. Any other label says something, and must not be lost unasked. */

@@ -23,8 +23,8 @@ import java.util.Set;
  */
 record Earlier(long rows, boolean isSame, Trail trail) {
     /** A chunk with the batch that each conversion makes of it, unless that fails. */
-    private record Remade(List<Row> chunk, Map<Conversion, ColumnBatch> batches) {
-        static Remade of(List<Row> chunk, Set<Conversion> conversions) {
+    private record Remade(Chunk chunk, Map<Conversion, ColumnBatch> batches) {
+        static Remade of(Chunk chunk, Set<Conversion> conversions) {
             Map<Conversion, ColumnBatch> batches = new HashMap<>();
             conversions.forEach(one -> one.tryBatch(chunk).ifPresent(batch -> batches.put(one, batch)));
             return new Remade(chunk, batches);

@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -9,7 +10,9 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,13 +34,11 @@ final class FolderRecords implements Records {
     private final List<String> folderNames = new ArrayList<>();
     private final List<@Nullable String> folderValues = new ArrayList<>();
     private final List<Form> folderForms = new ArrayList<>();
-    /** Read early, since only a row tells the names of a JSON file. */
-    private @Nullable Row first;
 
     /** {@code file} is closed with this. */
     FolderRecords(Records file, List<String> folders, LoadOptions options, @Nullable Schema schema) throws IOException {
         this.file = file;
-        first = file.next();
+        file.readFirstNames();
         for (String folder : folders) {
             String name = unescape(folder.substring(0, folder.indexOf('=')));
             String value = folder.substring(folder.indexOf('=') + 1);
@@ -72,17 +73,23 @@ final class FolderRecords implements Records {
     }
 
     @Override
-    public @Nullable Row next() throws IOException {
-        Row row = first == null ? file.next() : first;
-        first = null;
-        if (row == null) {
-            return null;
-        }
-        List<@Nullable String> values = new ArrayList<>(folderValues);
-        values.addAll(row.values());
+    public Chunk nextChunk() throws IOException {
+        Chunk own = file.nextChunk();
+        Map<Integer, ColumnVector> vectors = new HashMap<>();
+        own.vectors().forEach((index, vector) -> vectors.put(index + folderColumnCount(), vector));
+        return new Chunk(own.size(), index -> withFolders(own.row(index)), vectors);
+    }
+
+    @Override
+    public boolean cutsTimes(int index) {
+        return index >= folderColumnCount() && file.cutsTimes(index - folderColumnCount());
+    }
+
+    private Row withFolders(Row row) {
         int added = folderColumnCount();
         return new Row(
-                values,
+                added + row.width(),
+                index -> index < added ? folderValues.get(index) : row.value(index - added),
                 index -> index < added ? folderForms.get(index) : row.form(index - added),
                 row.unit(),
                 row.number());

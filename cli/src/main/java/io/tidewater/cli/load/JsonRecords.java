@@ -32,13 +32,28 @@ final class JsonRecords implements Records {
     private final JsonParser parser;
     private final Map<String, Integer> indexes = new HashMap<>();
     private final List<String> names = new CopyOnWriteArrayList<>();
+    private @Nullable Row first;
 
     JsonRecords(Path file) throws IOException {
         parser = JSON.createParser(Records.bytesOf(file));
     }
 
     @Override
-    public @Nullable Row next() throws IOException {
+    public Chunk nextChunk() throws IOException {
+        return Chunks.cut(this::next);
+    }
+
+    @Override
+    public void readFirstNames() throws IOException {
+        first = next();
+    }
+
+    private @Nullable Row next() throws IOException {
+        if (first != null) {
+            Row row = first;
+            first = null;
+            return row;
+        }
         try {
             JsonToken token = parser.nextToken();
             while (token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY) {
@@ -73,7 +88,8 @@ final class JsonRecords implements Records {
                 values.set(index, token.isStructStart() ? JSON.readTree(parser).toString() : parser.getText());
             }
         }
-        return new Row(values, index -> strings.get(index) ? Form.STRING : Form.LITERAL, "line", line);
+        return new Row(
+                values.size(), values::get, index -> strings.get(index) ? Form.STRING : Form.LITERAL, "line", line);
     }
 
     @Override

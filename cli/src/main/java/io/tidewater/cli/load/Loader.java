@@ -9,9 +9,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
-import io.tidewater.core.schema.Schema;
+import io.tidewater.scan.engine.duck.EmbeddedDatabase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -20,28 +19,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.apache.commons.io.function.IOFunction;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.function.Uncheck;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
- * by its own text alone. A second run therefore finds how many batches are written, checks that they are the
+ * by its own content alone. A second run therefore finds how many batches are written, checks that they are the
  * ones that it would have sent, and goes on from there.
  */
 public final class Loader {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final int FILES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    private static final long MAX_KEPT_BYTES = 1L << 30;
+
+    /** A file with its producer's ID, and the one that it would have without its folders. */
+    private record Ready(CheckedFile checked, String plainId, String id) {}
+
+    private record Sending(String plainId, List<String> summary, CompletableFuture<Token> result) {}
+
+    private final Queue<Sending> sending = new ArrayDeque<>();
     private final TidewaterClient client;
     private final String tableName;
     private final LoadOptions options;
@@ -59,14 +68,28 @@ public final class Loader {
         this.progress = progress;
     }
 
+    /** Starts what takes as long as connecting does. A failure comes again when a file is read. */
+    public static void warmUp(List<Path> files) {
+        if (files.stream().anyMatch(Records::isParquet)) {
+            var _ = inBackground(EmbeddedDatabase::shared);
+        }
+    }
+
     public void load(List<Path> files) throws IOException {
         for (Path file : files) {
             if (!Files.isRegularFile(file)) {
                 throw new IOException(file + " is not a file");
             }
         }
-        for (int index = 0; index < files.size(); index++) {
-            load(files.get(index), files.subList(index + 1, files.size()));
+        try {
+            loadAll(files);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException unchecked) {
+                throw unchecked.getCause();
+            }
+            throw TidewaterException.from(e);
         }
         if (options.level() == Level.DURABLE) {
             Deadline.afterMillis(Long.MAX_VALUE)
@@ -75,164 +98,111 @@ public final class Loader {
         }
     }
 
-    private void load(Path file, List<Path> later) throws IOException {
+    /** Files are checked and sent side by side, but none is sent before those ahead of it have passed. */
+    private void loadAll(List<Path> files) {
         Optional<Table> existing = findTable();
-        Schema schema = existing.map(Table::schema).orElse(null);
-        Survey survey = survey(file, schema);
-        List<Survey.Later> others = new ArrayList<>();
-        for (Path other : schema == null ? later : List.<Path>of()) {
-            others.add(new Survey.Later(other, survey(other, null)));
-        }
-        Survey.Findings findings = check(file, schema, records -> {
-            Survey.Findings found = survey.findings(others);
-            if (schema == null && found.readings().isEmpty()) {
-                throw new IOException("it has no columns to make a table from");
+        long keptBytes = Math.min(MAX_KEPT_BYTES, Runtime.getRuntime().maxMemory() / 4)
+                / Math.min(files.size(), 2 * FILES_AT_ONCE + 1);
+        try {
+            Table table = existing.orElseGet(() -> createFrom(files, keptBytes));
+            CheckedFile.Checker checker = new CheckedFile.Checker(table.schema(), options, keptBytes, this::report);
+            files.stream()
+                    .skip(existing.isPresent() ? 0 : 1)
+                    .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, file -> prepare(file, checker, List.of())))
+                    .forEachOrdered(ready -> Uncheck.run(() -> startSending(ready, table)));
+        } finally {
+            while (!sending.isEmpty()) {
+                finishOldest();
             }
-            Conversion conversion =
-                    new Conversion(schema == null ? found.asSchema() : schema, found.readings(), options);
-            AtomicLong rows = new AtomicLong();
-            Chunks.of(records)
-                    .gather(Chunks.mapping(conversion::rehearse))
-                    .forEach(count -> report("%s: converted %,d rows".formatted(file, rows.addAndGet(count))));
-            return found;
-        });
-        Table table = existing.isPresent() ? existing.get() : createTable(findings);
-        try (Records records = Records.open(file, options, schema);
-                Producer producer = producerOf(file, records, table)) {
-            if (!Earlier.isComparable(producer)) {
-                throw new IOException(file
-                        + " was loaded before, wholly or in part, by a release before 0.4.0, and is too long to compare with what that wrote."
-                        + " Nothing was added. Leave it out, or remove its rows and load it under another name");
+        }
+    }
+
+    /** Also starts sending the first file. */
+    private Table createFrom(List<Path> files, long keptBytes) {
+        CheckedFile.Checker checker = new CheckedFile.Checker(null, options, keptBytes, this::report);
+        List<Survey.Later> later = files.stream()
+                .skip(1)
+                .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, checker::surveyLater))
+                .toList();
+        Ready first = prepare(files.getFirst(), checker, later);
+        Table table = createTable(first.checked().findings());
+        Uncheck.run(() -> startSending(first, table));
+        return table;
+    }
+
+    private static Ready prepare(Path file, CheckedFile.Checker checker, List<Survey.Later> later) {
+        List<Object> version = Uncheck.get(() -> versionOf(file));
+        List<String> folders = FolderRecords.foldersOf(file);
+        CompletableFuture<String> plainId = inBackground(() -> producerId(file, List.of()));
+        CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> producerId(file, folders));
+        Ready ready = new Ready(checker.check(file, later), plainId.join(), id.join());
+        FileSender.requireUnchanged(file, version.equals(Uncheck.get(() -> versionOf(file))));
+        return ready;
+    }
+
+    private static List<Object> versionOf(Path file) throws IOException {
+        return List.of(Files.size(file), Files.getLastModifiedTime(file));
+    }
+
+    private void startSending(Ready ready, Table table) throws IOException {
+        // A second holder of a producer's ID would fence the first.
+        while (sending.size() >= FILES_AT_ONCE
+                || sending.stream()
+                        .anyMatch(other -> other.plainId().equals(ready.plainId())
+                                || other.result().isCompletedExceptionally())
+                || (!sending.isEmpty() && sending.element().result().isDone())) {
+            finishOldest();
+        }
+        CheckedFile checked = ready.checked();
+        Producer producer = producerOf(ready, table);
+        FileSender sender = new FileSender(checked, table, producer, options);
+        try {
+            sender.skipWhatIsWritten();
+        } catch (IOException | RuntimeException e) {
+            producer.close();
+            throw e;
+        }
+        sending.add(new Sending(ready.plainId(), summaryOf(checked, sender.skippedRows()), inBackground(() -> {
+            try (producer) {
+                return sender.send(this::report);
             }
-            long skipped = send(file, records, findings, table, producer);
-            loaded.add(flush(file, table, producer));
-            String earlier = "; an earlier run had loaded %,d".formatted(skipped);
-            out.printf("%s: loaded %,d rows%s%n", file, findings.rowCount() - skipped, skipped == 0 ? "" : earlier);
-            survey.losses(findings).forEach(loss -> out.printf("%s: %s%n", file, loss));
-            records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        } catch (CompletionException e) {
-            throw TidewaterException.from(e);
-        }
+        })));
     }
 
-    private Survey survey(Path file, @Nullable Schema schema) throws IOException {
-        return check(
-                file,
-                schema,
-                records -> Survey.of(
-                        records, schema, options, rows -> report("%s: checked %,d rows".formatted(file, rows))));
+    private void finishOldest() {
+        Sending oldest = sending.remove();
+        loaded.add(oldest.result().join());
+        oldest.summary().forEach(out::println);
     }
 
-    /** A pass over a file that writes nothing. */
-    private <T> T check(Path file, @Nullable Schema schema, IOFunction<Records, T> pass) throws IOException {
-        try (Records records = Records.open(file, options, schema)) {
-            return pass.apply(records);
-        } catch (IOException | UncheckedIOException e) {
-            String cause = Objects.requireNonNullElse(e.getMessage(), "it ends too soon");
-            throw new IOException("%s: %s. Nothing of this file was written".formatted(file, cause), e);
-        }
-    }
-
-    /** A token for all of the file's rows, also if an earlier run wrote the last of them. */
-    private static Token flush(Path file, Table table, Producer producer) throws IOException {
-        Token sent = producer.flush().join();
-        if (!sent.marks().isEmpty() || producer.nextSequence() == 0) {
-            return sent;
-        }
-        Token earlier =
-                table.status(producer.id(), producer.nextSequence() - 1).join().token();
-        if (earlier == null) {
-            throw new IOException(file + ": a restore has just lost rows of an earlier run; load it again");
-        }
-        return earlier;
+    private static List<String> summaryOf(CheckedFile checked, long skipped) {
+        String count = "loaded %,d rows".formatted(checked.findings().rowCount() - skipped)
+                + (skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
+        return Stream.concat(Stream.of(count), checked.notes().stream())
+                .map(line -> checked.path() + ": " + line)
+                .toList();
     }
 
     /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */
-    private static Producer producerOf(Path file, Records records, Table table) throws IOException {
-        List<String> folders = FolderRecords.foldersOf(file);
-        Producer plain = table.producer(producerId(file, List.of()));
-        if (folders.isEmpty() || (plain.nextSequence() > 0 && records.folderColumnCount() == 0)) {
+    private static Producer producerOf(Ready ready, Table table) throws IOException {
+        Producer plain = table.producer(ready.plainId());
+        if (ready.id().equals(ready.plainId())
+                || (plain.nextSequence() > 0 && !ready.checked().hasFolderColumns())) {
             return plain;
         }
         try (plain) {
             if (plain.nextSequence() > 0) {
                 throw new IOException(
                         "%s was loaded before without the values of its folders; to load it a second time, rename it"
-                                .formatted(file));
+                                .formatted(ready.checked().path()));
             }
         }
-        return table.producer(producerId(file, folders));
+        return table.producer(ready.id());
     }
 
-    /** Returns how many rows were already there. */
-    private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
-        Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
-        Earlier earlier = Earlier.compare(records, conversion, findings.rowCount(), table, producer);
-        long skipped = earlier.rows();
-        if (!earlier.isSame() && !wasReadWithLostColumns(file, skipped, findings.rowCount(), table, producer)) {
-            throw readOtherwise(file);
-        }
-        AtomicLong sent = new AtomicLong(skipped);
-        AtomicReference<Trail> trail = new AtomicReference<>(earlier.trail());
-        Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)).forEachOrdered(batch -> {
-            requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= findings.rowCount());
-            producer.send(
-                    batch,
-                    trail.updateAndGet(before -> before.followedBy(batch)).bookmark());
-            report("%s: sent %,d of %,d rows".formatted(file, sent.get(), findings.rowCount()));
-        });
-        requireUnchanged(file, sent.get() == findings.rowCount());
-        return skipped;
-    }
-
-    /** Whether earlier runs wrote these first rows of the file, with columns that have been dropped or renamed since. */
-    private boolean wasReadWithLostColumns(Path file, long rows, long rowCount, Table table, Producer producer) {
-        List<Schema> schemas =
-                Earlier.recall(table, producer, producer.nextSequence() - 1).schemas();
-        for (int index = schemas.size() - 2; index >= 0; index--) {
-            if (lostColumns(schemas.get(index), schemas.get(index + 1)).isEmpty()) {
-                continue;
-            }
-            Schema before = new Schema(
-                    1, schemas.get(index).columns(), schemas.getLast().lastFieldId());
-            LoadOptions then = options.keeping(lostColumns(before, table.schema()));
-            try (Records surveyed = Records.open(file, then, before);
-                    Records compared = Records.open(file, then, before)) {
-                Survey.Findings found =
-                        Survey.of(surveyed, before, then, _ -> {}).findings(List.of());
-                Conversion conversion = new Conversion(before, found.readings(), then);
-                Earlier earlier = Earlier.compare(compared, conversion, rowCount, table, producer);
-                if (found.rowCount() == rowCount && earlier.isSame() && earlier.rows() == rows) {
-                    return true;
-                }
-            } catch (IOException | UncheckedIOException _) {
-                // No run can have loaded the file under this schema.
-            }
-        }
-        return false;
-    }
-
-    private static List<String> lostColumns(Schema before, Schema after) {
-        return before.columns().stream()
-                .map(Column::name)
-                .filter(name -> after.find(name).isEmpty())
-                .toList();
-    }
-
-    /** To go on from a count of batches would then double or skip rows. */
-    private static UncheckedIOException readOtherwise(Path file) {
-        return new UncheckedIOException(
-                new IOException(
-                        file
-                                + " was loaded before, wholly or in part, by a release or with options that read it otherwise. Nothing was added"));
-    }
-
-    private static void requireUnchanged(Path file, boolean unchanged) {
-        if (!unchanged) {
-            throw new UncheckedIOException(new IOException(file + " changed while it was being loaded"));
-        }
+    private static <T> CompletableFuture<T> inBackground(IOSupplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                work.asSupplier(), Thread.ofPlatform().daemon()::start);
     }
 
     private Optional<Table> findTable() {
@@ -258,7 +228,7 @@ public final class Loader {
         return client.table(tableName);
     }
 
-    private void report(String line) {
+    private synchronized void report(String line) {
         if (System.nanoTime() - progressNanos >= PROGRESS_NANOS) {
             progressNanos = System.nanoTime();
             progress.println(line);

@@ -1,64 +1,60 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.scan.engine.duck.EmbeddedDatabase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
-import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
 final class ParquetRecords implements Records {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
-    /** DuckDB spells a decimal of this type as {@code .5}, which is no JSON. */
-    private static final Pattern FRACTION_TYPE = Pattern.compile("DECIMAL\\((\\d+), ?\\1\\)");
-
-    private static final Pattern STRING_OR_BARE_POINT = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|(?<!\\d)\\.");
-
     private final Path file;
     private final boolean unpacked;
-    private final Connection database;
-    private final ResultSet rows;
+    private final boolean isAllText;
+    private final EmbeddedDatabase database = EmbeddedDatabase.shared();
     private final List<String> names = new ArrayList<>();
-    /** For each of the file's own columns, the SQL that gives its text. */
-    private final List<String> texts = new ArrayList<>();
+    private final List<ParquetColumn> columns = new ArrayList<>();
+    /** The columns that come as vectors, and as text. A skipped one may be neither. */
+    private final BitSet typed = new BitSet();
 
-    private final List<ColumnType> types = new ArrayList<>();
-    /** The nested columns that hold a {@link #FRACTION_TYPE}. */
-    private final BitSet lacksZeros = new BitSet();
-
+    private final BitSet spelled = new BitSet();
     private final Set<String> int96Columns = new HashSet<>();
     private final List<String> durations = new ArrayList<>();
-    /** If there is one, it is the last column. */
+    /** If there is one, it is the last column, which DuckDB does not read. */
     private FrameMetadata.@Nullable RangeIndex rangeIndex;
 
-    private long rowNumber;
-    private boolean ended;
+    private final EmbeddedDatabase.Cursor cursor;
+    private final ParquetChunks batches;
+    private Iterator<Row> uncutRows = Collections.emptyIterator();
+    private long rowCount;
 
-    ParquetRecords(Path given, LoadOptions options, @Nullable Schema schema) throws IOException {
+    ParquetRecords(Path given, LoadOptions options, @Nullable Schema schema, boolean isAllText) throws IOException {
+        this.isAllText = isAllText;
         // Parquet is read from its end, so a gzipped file is unpacked first.
         unpacked = Records.isGzipped(given);
         file = unpacked ? Files.createTempFile("tidewater-", ".parquet") : given;
@@ -67,71 +63,80 @@ final class ParquetRecords implements Records {
                 Files.copy(bytes, file, StandardCopyOption.REPLACE_EXISTING);
             }
         }
-        Properties settings = new Properties();
-        settings.putAll(Map.of(
-                "threads",
-                "2",
-                "jdbc_stream_results",
-                "true",
-                "autoinstall_known_extensions",
-                "false",
-                "autoload_known_extensions",
-                "false"));
         try {
-            database = DriverManager.getConnection("jdbc:duckdb:", settings);
-            database.createStatement().execute("SET TimeZone = 'UTC'");
-            try (ResultSet none = select("*", " LIMIT 0")) {
-                ResultSetMetaData columns = none.getMetaData();
-                for (int column = 1; column <= columns.getColumnCount(); column++) {
-                    types.add(typeOf(columns, column));
-                    String sqlType = columns.getColumnTypeName(column);
-                    texts.add(asText(sqlType).formatted(Identifiers.quote(columns.getColumnName(column))));
-                    lacksZeros.set(
-                            column - 1,
-                            isNested(sqlType) && FRACTION_TYPE.matcher(sqlType).find());
-                }
+            for (List<@Nullable Object> column : database.rowsOf("DESCRIBE " + select("*"))) {
+                columns.add(new ParquetColumn(
+                        Identifiers.quote(String.valueOf(column.get(0))), String.valueOf(column.get(1))));
             }
-            try {
-                names.addAll(readSchema(options));
-                readFrameMetadata(options, schema);
-                verifyPages();
-                rows = selectRows(options);
-            } catch (IOException e) {
-                close();
-                throw e;
-            }
-        } catch (SQLException e) {
-            throw unreadable(e);
+            readSchema(options);
+            readFrameMetadata(options, schema);
+            verifyPages();
+            cursor = selectRows(options, schema);
+            batches = new ParquetChunks(
+                    cursor, columns.stream().map(column -> column.type).toList());
+        } catch (IOException | TidewaterException e) {
+            deleteCopy();
+            throw e instanceof IOException known ? known : unreadable(e);
         }
     }
 
-    /** A skipped column is read if it can be, because its text counts toward where {@link Chunks} cuts. */
-    private ResultSet selectRows(LoadOptions options) throws IOException {
-        for (int index = 0; index < texts.size(); index++) {
-            if (options.skips(names.get(index)) && faultOf(index).isPresent()) {
-                texts.set(index, "NULL::TEXT");
+    private EmbeddedDatabase.Cursor selectRows(LoadOptions options, @Nullable Schema schema) throws IOException {
+        List<List<Column>> targets = names.stream()
+                .map(name ->
+                        schema == null || options.skips(name) ? List.<Column>of() : ColumnNames.meantBy(name, schema))
+                .toList();
+        List<String> items = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            ParquetColumn column = columns.get(index);
+            List<Column> target = targets.get(index);
+            if (options.skips(names.get(index))) {
+                items.add(selectSkipped(index));
+                continue;
             }
+            // Whatever needs a judgement of each value goes through text.
+            boolean staysTyped = !isAllText
+                    && !names.get(index).isBlank()
+                    && (options.nullTexts().isEmpty() || !column.type.equals(ColumnType.TEXT))
+                    && (target.isEmpty() || Collections.frequency(targets, target) == 1)
+                    && column.staysTypedIn(
+                            target.isEmpty() ? column.type : target.getFirst().type());
+            (staysTyped ? typed : spelled).set(index);
+            items.add(staysTyped ? column.typed() : column.spelled());
         }
         try {
-            return select(String.join(", ", texts), "");
-        } catch (SQLException e) {
+            return database.open(select(String.join(", ", items)));
+        } catch (TidewaterException e) {
             throw blame(e);
         }
     }
 
+    /** A skipped column is read if it can be, as far as its length counts toward where the file is cut. */
+    private String selectSkipped(int index) {
+        ParquetColumn column = columns.get(index);
+        if ((!isAllText && column.type.widthBytes() > 0) || faultOf(index).isPresent()) {
+            return "NULL::TEXT";
+        }
+        spelled.set(index, isAllText);
+        return "(%s)[1:%d]".formatted(column.spelled(), ParquetChunks.CHUNK_BYTES);
+    }
+
     /** Why a column cannot be read to its end, if it cannot. */
     private Optional<String> faultOf(int index) {
-        try (ResultSet longest = select("max(strlen(%s))".formatted(texts.get(index)), "")) {
-            longest.next();
+        try {
+            database.rowsOf(
+                    select("max(hash(%s))::TEXT".formatted(columns.get(index).spelled())));
             return Optional.empty();
-        } catch (SQLException e) {
+        } catch (TidewaterException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
     /** DuckDB's messages name no column. */
-    private IOException blame(SQLException failure) {
-        for (int index = 0; index < texts.size(); index++) {
+    private IOException blame(TidewaterException failure) {
+        if (failure.code() == ErrorCode.TOO_LARGE) {
+            return new IOException("a row after the first %d is too large for one write".formatted(rowCount), failure);
+        }
+        for (int index = 0; index < columns.size(); index++) {
             Optional<String> fault = faultOf(index);
             if (fault.isPresent()) {
                 String name = names.get(index);
@@ -145,47 +150,49 @@ final class ParquetRecords implements Records {
         return unreadable(failure);
     }
 
-    private ResultSet select(String columns, String limit) throws SQLException {
-        return query("SELECT " + columns + " FROM read_parquet(?, hive_partitioning = false)" + limit);
+    private String select(String items) {
+        return "SELECT %s FROM read_parquet(%s, hive_partitioning = false)".formatted(items, pathInSql());
     }
 
     /** The columns' own names. DuckDB would rename one that differs from another only in letter case. */
-    private List<String> readSchema(LoadOptions options) throws SQLException, IOException {
-        List<String> columns = new ArrayList<>();
-        try (ResultSet fields = query("SELECT name, num_children, precision, type FROM parquet_schema(?)")) {
-            fields.next();
-            for (long left = fields.getLong(2); left > 0 && fields.next(); left--) {
-                columns.add(fields.getString(1));
-                checkField(fields, columns.getLast(), options);
-            }
+    private void readSchema(LoadOptions options) throws IOException {
+        Iterator<List<@Nullable Object>> fields = query(
+                        "SELECT name, num_children, precision, type FROM parquet_schema(?)")
+                .iterator();
+        for (long left = numberOf(fields.next().get(1)); left > 0 && fields.hasNext(); left--) {
+            List<@Nullable Object> field = fields.next();
+            names.add(String.valueOf(field.get(0)));
+            checkField(field, fields, names.getLast(), options);
         }
-        return columns;
     }
 
-    /** Reads past the current field's own fields, and refuses what DuckDB would change without a word. */
-    private void checkField(ResultSet fields, String column, LoadOptions options) throws SQLException, IOException {
-        if ("INT96".equals(fields.getString(4))) {
+    /** Reads past the field's own fields, and refuses what DuckDB would change without a word. */
+    private void checkField(
+            List<@Nullable Object> field, Iterator<List<@Nullable Object>> fields, String column, LoadOptions options)
+            throws IOException {
+        if ("INT96".equals(field.get(3))) {
             int96Columns.add(column);
         }
-        int digits = fields.getInt(3);
+        long digits = numberOf(field.get(2));
         if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
             throw new IOException(
                     "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
                             .formatted(column, digits, MAX_DECIMAL_DIGITS));
         }
         Set<String> seen = new HashSet<>();
-        for (long left = fields.getLong(2); left > 0 && fields.next(); left--) {
-            String name = fields.getString(1);
+        for (long left = numberOf(field.get(1)); left > 0 && fields.hasNext(); left--) {
+            List<@Nullable Object> inner = fields.next();
+            String name = String.valueOf(inner.get(0));
             if (!seen.add(Identifiers.fold(name)) && !options.skips(column)) {
                 throw new IOException(
                         "its schema, column %s: two fields are named %s, whatever the letter case; rename one, or leave the column out with --skip"
                                 .formatted(column, name));
             }
-            checkField(fields, column, options);
+            checkField(inner, fields, column, options);
         }
     }
 
-    private void readFrameMetadata(LoadOptions options, @Nullable Schema schema) throws SQLException, IOException {
+    private void readFrameMetadata(LoadOptions options, @Nullable Schema schema) throws IOException {
         for (byte[] arrow : metadata("ARROW:schema")) {
             for (String column : FrameMetadata.countsOfUnits(arrow)) {
                 if (!options.skips(column)) {
@@ -203,7 +210,7 @@ final class ParquetRecords implements Records {
     }
 
     /** As with a folder, it counts unless the file has that column itself or the table lacks it. */
-    private void addIndex(FrameMetadata.RangeIndex index, @Nullable Schema schema) throws SQLException, IOException {
+    private void addIndex(FrameMetadata.RangeIndex index, @Nullable Schema schema) throws IOException {
         Predicate<String> isMeant =
                 other -> other.equalsIgnoreCase(index.name()) || ColumnNames.areAlike(index.name(), other);
         if (names.stream().anyMatch(isMeant)
@@ -211,8 +218,8 @@ final class ParquetRecords implements Records {
                         && schema.columns().stream().map(Column::name).noneMatch(isMeant))) {
             return;
         }
-        try (ResultSet count = query("SELECT num_rows FROM parquet_file_metadata(?)")) {
-            if (count.next() && count.getLong(1) != index.size()) {
+        for (List<@Nullable Object> count : query("SELECT num_rows FROM parquet_file_metadata(?)")) {
+            if (numberOf(count.getFirst()) != index.size()) {
                 throw new IOException(
                         "it has only some rows of a DataFrame, and not their index %s; write it after reset_index(), or leave that out with --skip"
                                 .formatted(index.name()));
@@ -220,96 +227,97 @@ final class ParquetRecords implements Records {
         }
         rangeIndex = index;
         names.add(index.name());
-        types.add(ColumnType.BIGINT);
     }
 
-    private List<byte[]> metadata(String key) throws SQLException {
-        List<byte[]> values = new ArrayList<>();
-        try (ResultSet found =
-                query("SELECT value FROM parquet_kv_metadata(?) WHERE key = '%s' AND value <> ''".formatted(key))) {
-            while (found.next()) {
-                values.add(found.getBytes(1));
-            }
-        }
-        return values;
+    private List<byte[]> metadata(String key) {
+        return query("SELECT value FROM parquet_kv_metadata(?) WHERE key = '%s' AND value <> ''".formatted(key))
+                .stream()
+                .map(row -> (byte[]) Objects.requireNonNull(row.getFirst()))
+                .toList();
     }
 
-    private void verifyPages() throws SQLException, IOException {
-        try (SeekableByteChannel bytes = Files.newByteChannel(file);
-                ResultSet chunks = query("""
-                        SELECT path_in_schema, least(nullif(dictionary_page_offset, 0), data_page_offset), total_compressed_size
-                        FROM parquet_metadata(?) WHERE num_values > 0""")) {
-            while (chunks.next()) {
-                if (!ParquetPages.areWhole(bytes, chunks.getLong(2), chunks.getLong(3))) {
-                    throw new IOException("it is damaged: a page of column %s does not match its checksum"
-                            .formatted(chunks.getString(1)));
+    private void verifyPages() throws IOException {
+        try (SeekableByteChannel bytes = Files.newByteChannel(file)) {
+            for (List<@Nullable Object> chunk : query("""
+                    SELECT path_in_schema, least(nullif(dictionary_page_offset, 0), data_page_offset), total_compressed_size
+                    FROM parquet_metadata(?) WHERE num_values > 0""")) {
+                if (!ParquetPages.areWhole(bytes, numberOf(chunk.get(1)), numberOf(chunk.get(2)))) {
+                    throw new IOException(
+                            "it is damaged: a page of column %s does not match its checksum".formatted(chunk.get(0)));
                 }
             }
         }
     }
 
-    private ResultSet query(String sql) throws SQLException {
-        PreparedStatement statement = database.prepareStatement(sql);
-        // DuckDB takes a path as a pattern.
-        statement.setString(1, file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
-        return statement.executeQuery();
+    /** A question mark stands for the file. */
+    private List<List<@Nullable Object>> query(String sql) {
+        return database.rowsOf(sql.replace("?", pathInSql()));
     }
 
-    private static boolean isNested(String sqlType) {
-        return sqlType.matches("(?s)(STRUCT|MAP).*|.*]");
+    /** DuckDB takes a path as a pattern. */
+    private String pathInSql() {
+        return "'"
+                + file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]").replace("'", "''") + "'";
     }
 
-    private @Nullable String valueAt(int index) throws SQLException {
-        String text = rows.getString(index + 1);
-        return text != null && lacksZeros.get(index)
-                ? STRING_OR_BARE_POINT
-                        .matcher(text)
-                        .replaceAll(found -> found.group().equals(".") ? "0." : "$0")
-                : text;
-    }
-
-    private static String asText(String sqlType) {
-        if (isNested(sqlType)) {
-            return "to_json(%s)::TEXT";
-        }
-        return sqlType.equals("BLOB") ? "to_base64(%s)" : "%s::TEXT";
-    }
-
-    private static ColumnType typeOf(ResultSetMetaData columns, int column) throws SQLException {
-        return switch (columns.getColumnTypeName(column).replaceFirst("^DECIMAL\\([\\d, ]+\\)$", "DECIMAL")) {
-            case "BOOLEAN" -> ColumnType.BOOLEAN;
-            case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT" -> ColumnType.INTEGER;
-            case "BIGINT", "UINTEGER" -> ColumnType.BIGINT;
-            case "UBIGINT" -> ColumnType.decimal(20, 0);
-            case "FLOAT" -> ColumnType.REAL;
-            case "DOUBLE" -> ColumnType.DOUBLE;
-            case "DECIMAL" -> ColumnType.decimal(columns.getPrecision(column), columns.getScale(column));
-            case "DATE" -> ColumnType.DATE;
-            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" -> ColumnType.TIMESTAMP;
-            case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ", "TIMESTAMPTZ_NS" -> ColumnType.TIMESTAMPTZ;
-            case "BLOB" -> ColumnType.BLOB;
-            case "UUID" -> ColumnType.UUID;
-            default -> ColumnType.TEXT;
-        };
+    private static long numberOf(@Nullable Object value) {
+        return value == null ? 0 : ((Number) value).longValue();
     }
 
     @Override
-    public @Nullable Row next() throws IOException {
+    public Chunk nextChunk() throws IOException {
         try {
-            ended = ended || !rows.next();
-            if (ended) {
-                return null;
-            }
-            @Nullable String[] values = new String[names.size()];
-            for (int index = 0; index < values.length; index++) {
-                values[index] = rangeIndex != null && index == values.length - 1
-                        ? Long.toString(rangeIndex.start() + rowNumber * rangeIndex.step())
-                        : valueAt(index);
-            }
-            return new Row(Arrays.asList(values), this::form, "row", ++rowNumber);
-        } catch (SQLException e) {
+            return isAllText ? Chunks.cut(this::nextRow) : readChunk();
+        } catch (TidewaterException e) {
             throw blame(e);
         }
+    }
+
+    private @Nullable Row nextRow() {
+        if (!uncutRows.hasNext()) {
+            Chunk chunk = readChunk();
+            uncutRows = IntStream.range(0, chunk.size()).mapToObj(chunk::row).iterator();
+        }
+        return uncutRows.hasNext() ? uncutRows.next() : null;
+    }
+
+    private Chunk readChunk() {
+        ColumnBatch batch = batches.next();
+        if (batch == null) {
+            return Chunk.of(List.of());
+        }
+        ColumnVector[] vectors =
+                IntStream.range(0, columns.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
+        long before = rowCount;
+        rowCount += batch.rowCount();
+        return new Chunk(
+                batch.rowCount(),
+                row -> new Row(
+                        names.size(),
+                        index -> textAt(vectors, index, row, before),
+                        this::form,
+                        "row",
+                        before + row + 1),
+                typed.stream().boxed().collect(Collectors.toMap(index -> index, index -> vectors[index])));
+    }
+
+    private @Nullable String textAt(ColumnVector[] vectors, int index, int row, long rowsBefore) {
+        if (rangeIndex != null && index == vectors.length) {
+            return Long.toString(rangeIndex.start() + (rowsBefore + row) * rangeIndex.step());
+        }
+        return spelled.get(index) ? columns.get(index).textAt(vectors[index], row) : null;
+    }
+
+    private Form form(int index) {
+        return index < columns.size() ? columns.get(index).form() : Form.WHOLE;
+    }
+
+    @Override
+    public boolean cutsTimes(int index) {
+        return typed.get(index)
+                && columns.get(index).hasNanoseconds()
+                && !database.rowsOf(select("1") + " WHERE " + columns.get(index).isCut() + " LIMIT 1")
+                        .isEmpty();
     }
 
     @Override
@@ -324,7 +332,7 @@ final class ParquetRecords implements Records {
 
     @Override
     public Optional<ColumnType> declaredType(int index) {
-        return Optional.of(types.get(index));
+        return Optional.of(index < columns.size() ? columns.get(index).type : ColumnType.BIGINT);
     }
 
     @Override
@@ -339,30 +347,17 @@ final class ParquetRecords implements Records {
 
     @Override
     public void close() throws IOException {
-        try {
-            database.close();
-        } catch (SQLException e) {
-            throw unreadable(e);
-        } finally {
-            if (unpacked) {
-                Files.delete(file);
-            }
+        cursor.close();
+        deleteCopy();
+    }
+
+    private void deleteCopy() throws IOException {
+        if (unpacked) {
+            Files.delete(file);
         }
     }
 
-    private Form form(int index) {
-        return switch (types.get(index).kind()) {
-            case TEXT -> Form.TEXT;
-            case BLOB -> Form.BYTES;
-            case INTEGER, BIGINT -> Form.WHOLE;
-            case DECIMAL -> types.get(index).scale() == 0 ? Form.WHOLE : Form.DECIMAL;
-            case REAL -> Form.REAL;
-            case DOUBLE -> Form.DOUBLE;
-            default -> Form.LITERAL;
-        };
-    }
-
-    private static IOException unreadable(SQLException cause) {
+    private static IOException unreadable(Exception cause) {
         return new IOException("it cannot be read as Parquet: " + cause.getMessage(), cause);
     }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** One pass over a file's rows, with each value as text. */
+/** One pass over a file's rows. */
 interface Records extends AutoCloseable {
     /** What the file's format says of a value. */
     enum Form {
@@ -46,9 +46,14 @@ interface Records extends AutoCloseable {
 
     /** {@code schema} is the table's, if it exists. */
     static Records open(Path file, LoadOptions options, @Nullable Schema schema) throws IOException {
+        return open(file, options, schema, false);
+    }
+
+    /** @param isAllText whether to read Parquet as text, and cut it by that, as releases up to 0.4.0 did */
+    static Records open(Path file, LoadOptions options, @Nullable Schema schema, boolean isAllText) throws IOException {
         String name = file.getFileName().toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
-        Records own = name.endsWith(".parquet")
-                ? new ParquetRecords(file, options, schema)
+        Records own = isParquet(file)
+                ? new ParquetRecords(file, options, schema, isAllText)
                 : name.matches(".*\\.(json|jsonl|ndjson)")
                         ? new JsonRecords(file)
                         : new CsvRecords(file, options, schema);
@@ -61,6 +66,10 @@ interface Records extends AutoCloseable {
         }
     }
 
+    static boolean isParquet(Path file) {
+        return file.toString().matches("(?is).*\\.parquet(\\.gz)?");
+    }
+
     static boolean isGzipped(Path file) {
         return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     }
@@ -71,9 +80,16 @@ interface Records extends AutoCloseable {
         return isGzipped(file) ? new BufferedInputStream(new GzipCompressorInputStream(raw, true), 1 << 16) : raw;
     }
 
-    /** Null at the end, however often it is asked. */
-    @Nullable
-    Row next() throws IOException;
+    /** Empty at the end, however often it is asked. */
+    Chunk nextChunk() throws IOException;
+
+    /** Makes {@link #names} hold those of the first row. */
+    default void readFirstNames() throws IOException {}
+
+    /** Whether a column that comes as a vector has lost digits below the microsecond. */
+    default boolean cutsTimes(int index) {
+        return false;
+    }
 
     /** The names met so far. Each keeps its index, and any thread may read them. */
     List<String> names();

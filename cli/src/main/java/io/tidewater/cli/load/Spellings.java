@@ -27,6 +27,9 @@ final class Spellings {
     private static final Pattern FULL_WIDTH = Pattern.compile("[\uFF0B-\uFF0E\uFF10-\uFF19]+");
 
     private static final String ISO_SHAPE = "0000-00-00T00:00:00.0";
+    private static final int DATE_CHARS = ISO_SHAPE.indexOf('T');
+    private static final int MINUTE_CHARS = ISO_SHAPE.lastIndexOf(':');
+    private static final int SECOND_CHARS = ISO_SHAPE.indexOf('.');
     private static final String TIME =
             "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?"
                     + "[ \u202F]?(?<half>[AP]M)? ?(?<zone>Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?";
@@ -113,7 +116,7 @@ final class Spellings {
         return negative.matches() ? "-" + Objects.requireNonNullElse(negative.group(1), negative.group(2)) : narrow;
     }
 
-    private static boolean isDigits(String text, int start, int end) {
+    static boolean isDigits(String text, int start, int end) {
         for (int index = start; index < end; index++) {
             if (text.charAt(index) < '0' || text.charAt(index) > '9') {
                 return false;
@@ -123,7 +126,7 @@ final class Spellings {
     }
 
     private static @Nullable String standardTime(String text, List<Pattern> forms, ColumnType type) {
-        if (type.kind() != ColumnType.Kind.DATE && isIsoTime(text)) {
+        if (isIsoTime(text) && (type.kind() != ColumnType.Kind.DATE || text.length() == DATE_CHARS)) {
             return text.replace(' ', 'T');
         }
         for (Pattern form : forms) {
@@ -144,7 +147,7 @@ final class Spellings {
 
     /** The usual spelling, told without the patterns, which cost more than all else in a row. */
     private static boolean isIsoTime(String text) {
-        int end = text.endsWith("Z") ? text.length() - 1 : text.length();
+        int end = text.length() > SECOND_CHARS ? startOfZone(text) : text.length();
         for (int index = 0; index < end; index++) {
             char shape = ISO_SHAPE.charAt(Math.min(index, ISO_SHAPE.length() - 1));
             char found = text.charAt(index);
@@ -152,7 +155,17 @@ final class Spellings {
                 return false;
             }
         }
-        return end >= ISO_SHAPE.length() || end == ISO_SHAPE.indexOf('.');
+        return end >= ISO_SHAPE.length() || end == SECOND_CHARS || end == MINUTE_CHARS || end == DATE_CHARS;
+    }
+
+    /** Of a last {@code Z}, {@code +01} or {@code +01:30}. Without one, the text's length. */
+    private static int startOfZone(String text) {
+        int end = text.length();
+        int sign = end - (text.charAt(end - 3) == ':' ? "+01:30" : "+01").length();
+        boolean hasOffset = (text.charAt(sign) == '+' || text.charAt(sign) == '-')
+                && isDigits(text, sign + 1, sign + 3)
+                && isDigits(text, end - 2, end);
+        return hasOffset ? sign : text.endsWith("Z") ? end - 1 : end;
     }
 
     private static String time(Matcher parts) {

@@ -13,14 +13,21 @@ final class Subtotals {
     /** A spreadsheet adds up more digits than it shows. */
     private static final double TOLERANCE = 1e-3;
 
+    private static final int MAX_ADDENDS_BY_CHANCE = 3;
+
+    /** Counts up to this are ordinary in any column. */
+    private static final double SMALL = 9;
+
     /** Unmarked rows that follow each other. */
     private static final class Run {
         double sum;
         long addends;
+        double largest;
 
         void add(Run later) {
             sum += later.sum;
             addends += later.addends;
+            largest = Math.max(largest, later.largest);
         }
 
         /** How many of its numbers add up to this one: all or none. */
@@ -44,12 +51,17 @@ final class Subtotals {
             } else if (number != 0) {
                 last.sum += number;
                 last.addends++;
+                last.largest = Math.max(last.largest, Math.abs(number));
             }
         }
     }
 
-    /** The first row that adds up, and how many do. */
-    record Found(Row first, long count) {}
+    /**
+     * The first row that adds up, and how many do.
+     *
+     * @param couldBeChance whether they are small counts like the column's others, or one ordinary sum of few rows, as the 3 after 1 and 2
+     */
+    record Found(Row first, long count, boolean couldBeChance) {}
 
     private final Run whole = new Run();
     private Run run = new Run();
@@ -58,7 +70,9 @@ final class Subtotals {
     private @Nullable Mark open;
 
     private long addendsAboveOpen;
-    private @Nullable Row first;
+    private @Nullable Mark first;
+    private long addendsOfFirst;
+    private double largestMatch;
     private long matches;
     private long misses;
 
@@ -76,17 +90,25 @@ final class Subtotals {
     /** Call it after the last chunk. */
     Optional<Found> finish() {
         judgeOpen();
-        return first == null || matches < misses ? Optional.empty() : Optional.of(new Found(first, matches));
+        if (first == null || matches < misses) {
+            return Optional.empty();
+        }
+        double largest = Math.max(whole.largest, run.largest);
+        boolean isLone = matches == 1 && addendsOfFirst <= MAX_ADDENDS_BY_CHANCE;
+        double ordinary = isLone ? Math.max(SMALL, largest) : Math.min(SMALL, largest);
+        return Optional.of(new Found(first.row, matches, largestMatch <= ordinary));
     }
 
     /** A zero, or a copy of a single row, says nothing either way. */
     private void judgeOpen() {
         if (open != null && open.number != 0) {
             long addends = Math.max(addendsAboveOpen, run.addendsOf(open.number));
+            largestMatch = Math.max(largestMatch, addends > 1 ? Math.abs(open.number) : 0);
             if (addends == 0) {
                 misses++;
             } else if (addends > 1 && matches++ == 0) {
-                first = open.row;
+                first = open;
+                addendsOfFirst = addends;
             }
         }
         open = null;

@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,11 @@ final class Survey {
     record Reading(int index, String name, ColumnType type, Convention convention) {}
 
     record Findings(List<Reading> readings, long rowCount) {
+        /** Into this table, or else into the one that they would make. */
+        Conversion conversion(@Nullable Schema table, LoadOptions options) {
+            return new Conversion(table == null ? asSchema() : table, readings, options);
+        }
+
         /** The table that they would make. */
         Schema asSchema() {
             List<Column> columns = new ArrayList<>();
@@ -70,6 +77,7 @@ final class Survey {
 
     private final Totals totals;
     private long rowCount;
+    private Rehearsal.@Nullable Made made;
 
     private Survey(Records records, @Nullable Schema schema, LoadOptions options) {
         this.records = records;
@@ -79,15 +87,31 @@ final class Survey {
         this.totals = new Totals(looksForTotals() ? records.names() : List.of(), records.folderColumnCount());
     }
 
-    /** Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous. */
-    static Survey of(Records records, @Nullable Schema schema, LoadOptions options, LongConsumer progress)
+    /**
+     * Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous.
+     *
+     * @param rehearsal gets each chunk converted as if it were the whole file, which is nearly always how the file is read
+     */
+    static Survey of(
+            Records records,
+            @Nullable Schema schema,
+            LoadOptions options,
+            @Nullable Rehearsal rehearsal,
+            LongConsumer progress)
             throws IOException {
         Survey whole = new Survey(records, schema, options);
         whole.addSources(records.names().size(), records.headerPlace());
         Chunks.of(records)
-                .gather(Chunks.mapping(chunk -> new Survey(records, schema, options).see(chunk)))
+                .gather(Chunks.mapping(chunk -> {
+                    Survey part = new Survey(records, schema, options).see(chunk);
+                    part.made = rehearsal == null ? null : part.rehearse(chunk);
+                    return part;
+                }))
                 .forEachOrdered(part -> {
                     whole.append(part);
+                    if (rehearsal != null) {
+                        rehearsal.add(part.made);
+                    }
                     progress.accept(whole.rowCount);
                 });
         if (whole.looksForTotals()) {
@@ -128,6 +152,9 @@ final class Survey {
     private Optional<String> lossOf(Reading reading) {
         if (records.int96Columns().contains(records.names().get(reading.index()))) {
             return Optional.of("INT96 times were cut to the microsecond, if they were finer");
+        }
+        if (records.cutsTimes(reading.index())) {
+            return Optional.of(Trial.CUT_TIMES);
         }
         return sources.get(reading.index()).trials().stream()
                 .filter(trial -> trial.type.equals(reading.type()))
@@ -210,16 +237,47 @@ final class Survey {
         return trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
     }
 
-    private Survey see(List<Row> chunk) {
+    /** Null if the chunk fails by itself. The whole file decides whether that stands. */
+    private Rehearsal.@Nullable Made rehearse(Chunk chunk) {
         try {
-            for (Row row : chunk) {
-                see(row);
+            Findings findings = findings(List.of());
+            return findings.readings().isEmpty()
+                    ? null
+                    : findings.conversion(schema, options).rehearse(chunk);
+        } catch (IOException | UncheckedIOException | TidewaterException _) {
+            return null;
+        }
+    }
+
+    /** A vector has no spellings to judge. Whether its values fit is found when they are converted. */
+    private Survey see(Chunk chunk) {
+        try {
+            addSources(chunk.row(0).width(), chunk.row(0).place());
+            List<Column> required = new ArrayList<>(schema == null ? List.of() : schema.columns());
+            required.removeIf(Column::nullable);
+            chunk.vectors().forEach((index, vector) -> {
+                required.remove(sources.get(index).target());
+                sources.get(index).trials().forEach(trial -> trial.see(vector));
+            });
+            if (chunk.vectors().isEmpty() || !required.isEmpty() || hasText(chunk)) {
+                for (int row = 0; row < chunk.size(); row++) {
+                    see(chunk.row(row), required);
+                }
             }
-            totals.see(chunk);
+            rowCount = chunk.size();
+            if (looksForTotals()) {
+                totals.see(chunk);
+            }
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
+    }
+
+    private boolean hasText(Chunk chunk) {
+        return IntStream.range(0, sources.size())
+                .anyMatch(index -> !chunk.vectors().containsKey(index)
+                        && !options.skips(sources.get(index).name()));
     }
 
     private void append(Survey later) {
@@ -281,11 +339,7 @@ final class Survey {
     }
 
     private Column targetOf(String name, Schema table, String place) throws IOException {
-        List<Column> alike = table.find(name)
-                .map(List::of)
-                .orElseGet(() -> table.columns().stream()
-                        .filter(column -> ColumnNames.areAlike(column.name(), name))
-                        .toList());
+        List<Column> alike = ColumnNames.meantBy(name, table);
         if (alike.size() != 1) {
             throw new IOException("%s: the table has no column '%s' (--skip leaves one out); it has %s"
                     .formatted(
@@ -296,10 +350,10 @@ final class Survey {
         return alike.getFirst();
     }
 
-    private void see(Row row) throws IOException {
+    private void see(Row row, List<Column> required) throws IOException {
         rowCount++;
-        if (sources.size() < row.values().size()) {
-            addSources(row.values().size(), row.place());
+        if (sources.size() < row.width()) {
+            addSources(row.width(), row.place());
         }
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
@@ -314,7 +368,9 @@ final class Survey {
                                         records.headerPlace()));
             }
             for (Trial trial : source.trials()) {
-                if (field != null && !Trial.isNull(field, row.form(index), trial.type, options)) {
+                if (field != null
+                        && (schema != null || !trial.isHopeless())
+                        && !Trial.isNull(field, row.form(index), trial.type, options)) {
                     trial.see(field, row, index);
                     noteValue(source, row);
                 }
@@ -327,8 +383,8 @@ final class Survey {
                 }
             }
         }
-        for (Column column : schema == null ? List.<Column>of() : schema.columns()) {
-            if (!column.nullable() && lastRowWithValue[column.fieldId()] != rowCount) {
+        for (Column column : required) {
+            if (lastRowWithValue[column.fieldId()] != rowCount) {
                 throw new IOException("%s, column %s: a value is required".formatted(row.place(), column.name()));
             }
         }

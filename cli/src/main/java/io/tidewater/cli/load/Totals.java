@@ -1,13 +1,16 @@
 package io.tidewater.cli.load;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -17,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Notices a spreadsheet's rows of totals, which would double every sum. It sees each row of a file, or of one chunk. */
 final class Totals {
-    private static final String WORDS =
-            "(grand |sub-?)?tota(ls?|le|lt|al)|sum|summe|suma|soma|somme|gesamt(summe)?|razem|итого|всего|[合总總][计計]";
-    private static final Pattern LABEL = Pattern.compile("(?iU)\\W*(" + WORDS + ")\\W*");
-    private static final Pattern WITHIN_LABEL = Pattern.compile("(?iU)\\b(" + WORDS + ")\\b");
-    private static final Pattern STATISTIC =
-            Pattern.compile("(?i)\\W*(average|avg|mean|median|count|mittel(wert)?|moyenne|promedio)\\W*");
+    private static final Set<String> TOTALS = Set.of(
+            "total totals totale totalt totaal subtotal subtotals subtotale subtotalt subtotaal sum summe suma soma somme gesamt gesamtsumme razem итого всего 合计 合計 总计 总計 總计 總計"
+                    .split(" "));
+    private static final Set<String> STATISTICS =
+            Set.of("average avg mean median count mittel mittelwert moyenne promedio".split(" "));
+    private static final Pattern LABEL =
+            Pattern.compile("(?iU)\\W*(grand |sub-)?(" + String.join("|", TOTALS) + ")\\W*");
+    private static final Pattern STATISTIC = Pattern.compile("(?i)\\W*(" + String.join("|", STATISTICS) + ")\\W*");
     private static final int MAX_LABEL_CHARS = 20;
     private static final int MAX_HEAD_CHARS = 60;
+    private static final int MAX_LONG_DIGITS = 18;
 
     /** An average or a remark may follow the totals. */
     private static final int MAX_FOOTER_ROWS = 3;
@@ -68,8 +74,12 @@ final class Totals {
             values++;
             boolean isAddend = false;
             boolean isNumber = false;
+            boolean isWhole = field.length() <= MAX_LONG_DIGITS && Spellings.isDigits(field, 0, field.length());
+            double whole = isWhole ? (double) Long.parseLong(field) : Double.NaN;
             for (int index = 0; index < sums.length; index++) {
-                double number = excessTexts[index] < MAX_NOTES ? numberOf(field, CONVENTIONS.get(index)) : Double.NaN;
+                double number = excessTexts[index] >= MAX_NOTES
+                        ? Double.NaN
+                        : isWhole ? whole : numberOf(field, CONVENTIONS.get(index));
                 numbers[index] = number;
                 excessTexts[index] += Double.isNaN(number) ? 1 : -1;
                 isNumber |= !Double.isNaN(number);
@@ -126,6 +136,7 @@ final class Totals {
             return subtotals.stream()
                     .flatMap(marked -> Stream.of(marked.byWord(), marked.byBlank()))
                     .flatMap(each -> each.finish().stream())
+                    .filter(found -> !found.couldBeChance() || isLabelled(found.first()))
                     .max(Comparator.comparingLong(Subtotals.Found::count));
         }
     }
@@ -143,9 +154,10 @@ final class Totals {
         this.tallies = names.stream().map(_ -> new Tally()).toList();
     }
 
-    void see(List<Row> chunk) {
+    void see(Chunk chunk) {
         double[] numbers = new double[CONVENTIONS.size()];
-        for (Row row : chunk) {
+        for (int index = 0; index < chunk.size(); index++) {
+            Row row = chunk.row(index);
             Head head = new Head();
             head.isBlank = firstColumn < names.size() && valueOf(row, firstColumn) == null;
             // Texts are read only once a number follows them, so last columns of prose cost nothing.
@@ -160,7 +172,9 @@ final class Totals {
             }
         }
         rowCount += chunk.size();
-        keepLast(chunk);
+        keepLast(IntStream.range(Math.max(0, chunk.size() - MAX_FOOTER_ROWS), chunk.size())
+                .mapToObj(chunk::row)
+                .toList());
     }
 
     /** Goes on with what another saw in the next chunk. */
@@ -250,9 +264,7 @@ final class Totals {
     private int sumIn(Row row) {
         String head = valueOf(row, firstColumn);
         boolean isSetApart = (head == null && tallies.get(firstColumn).values == rowCount - 1)
-                || columnsOf(row)
-                        .anyMatch(column ->
-                                WITHIN_LABEL.matcher(textOf(row, column)).find());
+                || columnsOf(row).anyMatch(column -> hasWord(textOf(row, column), TOTALS));
         IntPredicate isSum = column -> isSum(List.of(row), column, isSetApart ? 2 : 3);
         boolean hasKey = head != null && CsvLayout.isValue(head) && !isSum.test(firstColumn);
         return isSetApart || (!hasKey && 2 * columnsOf(row).filter(isSum).count() > numbersIn(row))
@@ -280,18 +292,25 @@ final class Totals {
     private static void readHead(Row row, int from, int to, Head head) {
         for (int column = from; column < to; column++) {
             String field = valueOf(row, column);
-            if (field != null && field.length() <= MAX_HEAD_CHARS && hasWord(field)) {
-                head.saysTotal |= WITHIN_LABEL.matcher(field).find();
-                head.isStatistic |= STATISTIC.matcher(field).matches();
+            if (field != null && field.length() <= MAX_HEAD_CHARS) {
+                head.saysTotal |= hasWord(field, TOTALS);
+                head.isStatistic |=
+                        hasWord(field, STATISTICS) && STATISTIC.matcher(field).matches();
             }
         }
     }
 
-    /** Spares times and most codes the patterns. */
-    private static boolean hasWord(String field) {
-        for (int index = 1; index < field.length(); index++) {
-            if (Character.isLetter(field.charAt(index)) && Character.isLetter(field.charAt(index - 1))) {
-                return true;
+    /** Whether one of these stands in the field as a whole word. A pattern would cost more than the rest of the row. */
+    private static boolean hasWord(String field, Set<String> words) {
+        int start = 0;
+        for (int end = 0; end <= field.length(); end++) {
+            if (end == field.length() || !(Character.isLetterOrDigit(field.charAt(end)) || field.charAt(end) == '_')) {
+                if (end - start > 1
+                        && Character.isLetter(field.charAt(start))
+                        && words.contains(field.substring(start, end).toLowerCase(Locale.ROOT))) {
+                    return true;
+                }
+                start = end + 1;
             }
         }
         return false;
@@ -325,16 +344,22 @@ final class Totals {
         return String.valueOf(row.value(column));
     }
 
+    private static boolean isLabelled(Row row) {
+        return IntStream.range(0, row.width())
+                .anyMatch(column -> valueOf(row, column) != null && isLabel(textOf(row, column)));
+    }
+
     private static boolean isLabel(String field) {
         return field.length() <= MAX_LABEL_CHARS
                 && !Character.isDigit(field.charAt(0))
+                && hasWord(field, TOTALS)
                 && LABEL.matcher(field).matches();
     }
 
     private static double numberOf(String field, Convention convention) {
         String standard = Spellings.standard(field, ColumnType.DOUBLE, convention);
         try {
-            return standard == null ? Double.NaN : Double.parseDouble(standard);
+            return standard == null ? Double.NaN : NumberInput.parseDouble(standard, true);
         } catch (NumberFormatException _) {
             return Double.NaN;
         }

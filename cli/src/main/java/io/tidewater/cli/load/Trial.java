@@ -3,6 +3,7 @@ package io.tidewater.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.TextParser;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What happens when one of a file's columns is read as one type, under each convention that the type has. */
 final class Trial {
+    static final String CUT_TIMES = "times were cut to the microsecond";
+
     private static final Set<String> NULL_WORDS = Set.of("", "null", "none", "na", "n/a", "#n/a", "\\n", "-", "?");
     private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9]\\d*)");
     /** More digits than a DOUBLE keeps, or a leading zero, mark a code rather than an amount. */
@@ -36,7 +39,7 @@ final class Trial {
     private static final Pattern DOTTED = Pattern.compile("\\s*\\d\\d?\\. ?\\d\\d?\\..*");
     private static final Pattern ZONED = Pattern.compile(".*T.*[-+Z].*");
 
-    private static final Pattern BELOW_MICROS = Pattern.compile("[.,]\\d{6}0*[1-9]");
+    private static final int PLACES_OF_MICROS = 6;
 
     /** A field, and where it is. */
     record Example(String place, String text, long row) {}
@@ -87,6 +90,9 @@ final class Trial {
     private boolean disputesBeyondDots;
 
     private final List<Doubt> doubts;
+    private final Shapes shapes = new Shapes();
+    private @Nullable String lastField;
+    private Records.@Nullable Form lastForm;
     private boolean hasValues;
     private boolean cutsTimes;
     private boolean roundsDecimals;
@@ -140,16 +146,29 @@ final class Trial {
         }
     }
 
+    void see(ColumnVector vector) {
+        for (int row = 0; row < vector.rowCount() && !hasValues; row++) {
+            hasValues = !vector.isNull(row);
+        }
+    }
+
     void see(String field, Row row, int index) {
-        if (isHopeless()) {
+        Records.Form form = row.form(index);
+        if (isHopeless() || (form == lastForm && field.equals(lastField))) {
             return;
         }
         hasValues = true;
-        Records.Form form = row.form(index);
-        if (!form.isLiteral()) {
+        // Only these forms can hold what is no text.
+        if (type.kind() == ColumnType.Kind.TEXT && form != Records.Form.STRING && form != Records.Form.BYTES) {
+            return;
+        }
+        lastField = field;
+        lastForm = form;
+        boolean isNewShape = shapes.add(field, form);
+        if (isNewShape && !form.isLiteral()) {
             doubts.forEach(doubt -> doubt.see(field, row));
         }
-        cutsTimes = cutsTimes || (isTime() && BELOW_MICROS.matcher(field).find());
+        cutsTimes = cutsTimes || (isTime() && hasDigitsBelowMicros(field));
         roundsDecimals = roundsDecimals || (form == Records.Form.DECIMAL && isFloat() && !survivesFloat(field));
         String earlier = null;
         for (Convention convention : conventions) {
@@ -160,7 +179,9 @@ final class Trial {
                         ? form == Records.Form.BYTES
                                 ? "its bytes are not UTF-8 text"
                                 : "'%s' is not a valid %s".formatted(field, type)
-                        : refusal(standard, field, form);
+                        : guessing && isNewShape && !suitsGuess(standard, field, form)
+                                ? "it is not plainly a " + type
+                                : refusal(standard);
                 if (cause != null) {
                     failures.put(convention, new Failure(new Example(row.place(), field, row.number()), cause));
                 }
@@ -194,6 +215,18 @@ final class Trial {
         }
     }
 
+    private static boolean hasDigitsBelowMicros(String time) {
+        int places = -1;
+        for (int index = 0; index < time.length(); index++) {
+            char next = time.charAt(index);
+            places = next == '.' || next == ',' ? 0 : places >= 0 && next >= '0' && next <= '9' ? places + 1 : -1;
+            if (places > PLACES_OF_MICROS && next != '0') {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isTime() {
         return type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
     }
@@ -207,7 +240,7 @@ final class Trial {
         if (roundsDecimals) {
             return Optional.of("decimals were rounded to the digits of a " + type);
         }
-        return cutsTimes ? Optional.of("times were cut to the microsecond") : Optional.empty();
+        return cutsTimes ? Optional.of(CUT_TIMES) : Optional.empty();
     }
 
     private boolean isNumber() {
@@ -307,16 +340,10 @@ final class Trial {
                 .map(failure -> "%s, column %s: %s".formatted(failure.example().place(), column, failure.cause()));
     }
 
-    private @Nullable String refusal(String standard, String field, Records.Form form) {
-        if (guessing && !suitsGuess(standard, field, form)) {
-            return "it is not plainly a " + type;
-        }
+    private @Nullable String refusal(String standard) {
         try {
-            // Only a JSON string can spell half of a surrogate pair.
-            if (!type.equals(ColumnType.TEXT) || form == Records.Form.STRING) {
-                TextParser.parseInto(scratch.column(0), standard.toCharArray(), 0, standard.length());
-                scratch.truncate(0);
-            }
+            TextParser.parseInto(scratch.column(0), standard.toCharArray(), 0, standard.length());
+            scratch.truncate(0);
         } catch (IllegalArgumentException e) {
             return e.getMessage();
         }

@@ -173,6 +173,43 @@ class FaithfulLoadTest {
     }
 
     @Test
+    void oneSmallSumByChanceIsNoTotal() throws IOException {
+        for (String third : List.of("", "Total Energies")) {
+            assertThat(load(write("rows.csv", "name,id¶x,1¶y,2¶" + third + ",3¶p,4¶q,5¶r,6"), null, null))
+                    .endsWith("r,6");
+        }
+    }
+
+    @Test
+    void aFieldCountsEvenIfOthersHadItsShape() throws IOException {
+        assertThat(load(write("rows.csv", "code¶-123¶-456¶-012"), null, null)).isEqualTo("-123¶-456¶-012");
+        assertThatThrownBy(() -> load(write("rows.csv", "v¶999.999.999.999¶192.168.100.200"), "v BIGINT", null))
+                .hasMessageContaining("line 3, column v");
+        assertThatThrownBy(() -> load(write("rows.csv", "d¶2027-02-28¶2027-02-30"), "d DATE", null))
+                .hasMessageContaining("line 3, column d");
+    }
+
+    @Test
+    void typedColumnsAreCheckedLikeText() throws Exception {
+        assertThat(load(
+                        parquet(
+                                "SELECT unnest(['1969-12-31 23:59:59.9999999', '2027-01-05 00:00:00.0000019'])::TIMESTAMP_NS AS a"),
+                        null,
+                        null))
+                .isEqualTo("1969-12-31T23:59:59.999999¶2027-01-05T00:00:00.000001");
+        for (List<String> bad : List.of(
+                List.of("[1, 3000000000]", "INT"),
+                List.of("[1, 1.5]::DOUBLE[]", "BIGINT"),
+                List.of("[1.5, 1.25]", "DECIMAL(9,1)"),
+                List.of("['2027-01-05', 'infinity']::DATE[]", "DATE"),
+                List.of("['2027-01-05', 'infinity']::TIMESTAMP_NS[]", "TIMESTAMPTZ"))) {
+            assertThatThrownBy(() -> load(
+                            parquet("SELECT unnest(%s) AS a".formatted(bad.getFirst())), "a " + bad.getLast(), null))
+                    .hasMessageContaining("row 2, column a");
+        }
+    }
+
+    @Test
     void aTotalIsFoundAcrossChunks() {
         assertThatThrownBy(() -> load(write("rows.csv", "a,b¶Total,200000" + "¶x,2".repeat(100_000)), null, null))
                 .hasMessageContaining("line 2, column b: '200000' is a total");
@@ -277,7 +314,7 @@ class FaithfulLoadTest {
     @Test
     void theLinesInsideAValueOfTheOnlyColumnAreNamed() throws IOException {
         try (Records records = Records.open(write("notes.csv", "s¶\"hum¶ok¶5\"¶x"), optionsOf(""), null)) {
-            assertThat(Chunks.of(records).flatMap(List::stream)).hasSize(2);
+            assertThat(Chunks.of(records).mapToInt(Chunk::size).sum()).isEqualTo(2);
             assertThat(records.passedOver()).contains("2 lines between 3 and 4");
         }
     }
@@ -351,7 +388,7 @@ class FaithfulLoadTest {
         Schema existing = columns == null ? null : schemaOf(Arrays.asList(columns.split(", ")));
         try (Records first = Records.open(file, options, existing);
                 Records second = Records.open(file, options, existing)) {
-            List<Survey.Reading> readings = Survey.of(first, existing, options, _ -> {})
+            List<Survey.Reading> readings = Survey.of(first, existing, options, null, _ -> {})
                     .findings(List.of())
                     .readings();
             Schema schema = existing != null
@@ -360,7 +397,8 @@ class FaithfulLoadTest {
                             .map(reading -> reading.name() + " " + reading.type())
                             .toList());
             ColumnBatch batch = new Conversion(schema, readings, options)
-                    .toBatch(Chunks.of(second).flatMap(List::stream).toList());
+                    .rehearse(second.nextChunk())
+                    .batch();
             return IntStream.range(0, batch.rowCount())
                     .mapToObj(row -> schema.columns().stream()
                             .map(column -> batch.indexOf(column.fieldId()))

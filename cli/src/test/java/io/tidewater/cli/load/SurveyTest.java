@@ -119,7 +119,7 @@ class SurveyTest {
                 NA,12345,0.5,FALSE,5 Jan 2027,2027-01-05,2027-01-05T10:00+01,+4912345679,1,,x
                 """);
         try (Records records = Records.open(file, DEFAULTS, null)) {
-            assertThat(Survey.of(records, null, DEFAULTS, _ -> {}).findings(List.of()).readings().stream()
+            assertThat(Survey.of(records, null, DEFAULTS, null, _ -> {}).findings(List.of()).readings().stream()
                             .map(reading -> reading.name() + " " + reading.type()))
                     .containsExactly(
                             "id BIGINT",
@@ -141,9 +141,8 @@ class SurveyTest {
         try (Records first = Records.open(file, options, SCHEMA);
                 Records second = Records.open(file, options, SCHEMA)) {
             Survey.Findings findings =
-                    Survey.of(first, SCHEMA, options, _ -> {}).findings(List.of());
-            ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options)
-                    .toBatch(Chunks.of(second).flatMap(List::stream).toList());
+                    Survey.of(first, SCHEMA, options, null, _ -> {}).findings(List.of());
+            ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options).toBatch(second.nextChunk());
             return IntStream.range(0, batch.rowCount())
                     .mapToObj(row -> SCHEMA.columns().stream()
                             .map(column -> batch.indexOf(column.fieldId()))

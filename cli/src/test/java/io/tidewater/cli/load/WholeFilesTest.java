@@ -176,6 +176,41 @@ class WholeFilesTest {
         assertThat(rowsOf("SELECT count(*) FROM " + table)).isEqualTo("[[100000]]");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInterruptedLoadOfParquetGoesOnAsItWasCut(boolean wasAllText) throws IOException, SQLException {
+        String table = "recut_" + wasAllText;
+        cluster.sql("CREATE TABLE %s (id INTEGER, kwh DOUBLE, note TEXT)".formatted(table));
+        String file = parquet(
+                "recut.parquet",
+                "SELECT i AS id, i / 7 AS kwh, nullif(repeat('ü', i % 90), '') AS note FROM range(40000) t(i)");
+        begin(table, file, 2, false, wasAllText);
+        cluster.sql("ALTER TABLE %s ALTER COLUMN id TYPE BIGINT".formatted(table));
+
+        assertThat(cluster.command("load", table, file).out())
+                .contains("an earlier run had loaded")
+                .doesNotContain("loaded 0 rows");
+        cluster.sql("ALTER TABLE %s DROP COLUMN note".formatted(table));
+        assertThat(cluster.command("load", table, file, "--skip", "note").out()).contains("loaded 0 rows");
+        assertThat(rowsOf("SELECT count(*), count(DISTINCT id) FROM %s WHERE kwh = id / 7".formatted(table)))
+                .isEqualTo("[[40000,40000]]");
+    }
+
+    @Test
+    void filesAreLoadedOnceEachAndUpToTheFirstWrongOne() throws IOException, SQLException {
+        cluster.sql("CREATE TABLE several (id BIGINT NOT NULL)");
+        String first = write("first.csv", "id\n" + "1\n".repeat(100_000));
+        String wrong = parquet("wrong.parquet", "SELECT nullif(i, 299999) AS id FROM range(300000) t(i)");
+
+        TestCluster.Result result = cluster.command(
+                "load", "several", first, first, write("second.csv", "id\n2\n"), wrong, write("last.csv", "id\n3\n"));
+
+        assertThat(result.out())
+                .containsSubsequence("loaded 100,000 rows", "loaded 0 rows", "second.csv: loaded 1 rows");
+        assertThat(result.err()).contains("wrong.parquet: row 300000, column id: a value is required");
+        assertThat(rowsOf("SELECT count(*), max(id) FROM several")).isEqualTo("[[100001,2]]");
+    }
+
     @Test
     void floatsThatAnEarlierReleaseLoadedByTheirSpellingStayLoaded() throws IOException, SQLException {
         cluster.sql("CREATE TABLE spelled (v DOUBLE)");
@@ -242,7 +277,7 @@ class WholeFilesTest {
             Table table = client.table("widened");
             try (Producer killed = table.producer(Loader.producerId(file, List.of()))) {
                 BatchBuilder first = table.newBatch();
-                Chunks.of(records).findFirst().orElseThrow().forEach(_ -> first.addRow(1));
+                IntStream.range(0, records.nextChunk().size()).forEach(_ -> first.addRow(1));
                 killed.send(first.buildForWrite());
             }
         }
@@ -333,6 +368,11 @@ class WholeFilesTest {
 
     /** Leaves what a load does that skips empty rows, and is killed after some batches. */
     private static void begin(String name, String path, long batches, boolean isOfAnEarlierRelease) throws IOException {
+        begin(name, path, batches, isOfAnEarlierRelease, isOfAnEarlierRelease);
+    }
+
+    private static void begin(String name, String path, long batches, boolean isOfAnEarlierRelease, boolean isAllText)
+            throws IOException {
         Path file = Path.of(path);
         LoadOptions options = new LoadOptions(
                 false, Level.REPLICATED, null, null, 0, null, null, false, Set.of(), List.of(), List.of(), false);
@@ -340,10 +380,10 @@ class WholeFilesTest {
                 TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             Table table = client.table(name);
             try (Records surveyed = Records.open(file, options, table.schema());
-                    Records records = Records.open(file, options, table.schema());
+                    Records records = Records.open(file, options, table.schema(), isAllText);
                     Producer killed = table.producer(Loader.producerId(file, List.of()))) {
-                Survey.Findings found =
-                        Survey.of(surveyed, table.schema(), options, _ -> {}).findings(List.of());
+                Survey.Findings found = Survey.of(surveyed, table.schema(), options, null, _ -> {})
+                        .findings(List.of());
                 Conversion conversion = new Conversion(table.schema(), found.readings(), options, isOfAnEarlierRelease);
                 Trail trail = Trail.EMPTY;
                 for (ColumnBatch batch : Chunks.of(records)

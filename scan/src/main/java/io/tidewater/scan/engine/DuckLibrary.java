@@ -15,7 +15,7 @@ import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Unpacks the native library in DuckDB's JDBC jar. The copy serves later starts, and all nodes in this process. */
-final class DuckLibrary {
+public final class DuckLibrary {
     private static @Nullable Path checked;
 
     private DuckLibrary() {}
@@ -27,13 +27,27 @@ final class DuckLibrary {
         return checked;
     }
 
-    private static Path unpack(Path directory) throws IOException {
+    /** A copy that the caller deletes once it is loaded, and so is neither checked nor synced. */
+    public static Path unpackedForOneUse(Path directory) throws IOException {
+        Path library = directory.resolve("libduckdb.so");
+        directory.toFile().deleteOnExit();
+        library.toFile().deleteOnExit();
+        FileUtils.copyURLToFile(resource(), library.toFile());
+        return library;
+    }
+
+    private static URL resource() throws IOException {
         String system = System.getProperty("os.name").toLowerCase(Locale.ROOT).startsWith("mac") ? "macos" : "linux";
         String processor = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "amd64";
         URL resource = DuckLibrary.class.getResource("/libduckdb_java.so_%s_%s".formatted(system, processor));
         if (resource == null) {
             throw new IOException("DuckDB has no library for %s on %s".formatted(system, processor));
         }
+        return resource;
+    }
+
+    private static Path unpack(Path directory) throws IOException {
+        URL resource = resource();
         JarEntry entry = ((JarURLConnection) resource.openConnection()).getJarEntry();
         Path library = directory.resolve("libduckdb-%08x.so".formatted(entry.getCrc()));
         // A damaged copy would crash the process, or compute wrong answers.

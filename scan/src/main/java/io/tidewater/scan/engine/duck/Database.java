@@ -74,7 +74,7 @@ final class Database {
                 Map.entry("disable_database_invalidation", "true"));
     }
 
-    private static long open(Map<String, String> options) {
+    static long open(Map<String, String> options) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment config = arena.allocate(JAVA_LONG);
             MemorySegment database = arena.allocate(JAVA_LONG);

@@ -116,7 +116,7 @@ final class Prepared implements AutoCloseable {
                     return false;
                 }
                 onColumns.accept(columns);
-                fetch(result, new VectorReader(columns), batch -> {
+                fetch(result, new VectorReader(columns, Garbage::dropped), batch -> {
                     help.consider();
                     onBatch.accept(batch);
                 });
@@ -181,7 +181,7 @@ final class Prepared implements AutoCloseable {
         return Integer.parseInt(numbered.group(1));
     }
 
-    private static @Nullable List<ResultColumn> columnsOf(long result, @Nullable List<ResultColumn> declared) {
+    static @Nullable List<ResultColumn> columnsOf(long result, @Nullable List<ResultColumn> declared) {
         List<ResultColumn> columns = new ArrayList<>();
         for (int index = 0, count = (int) Duck.COLUMN_COUNT.call(result); index < count; index++) {
             ResultColumn column = DuckTypes.take(
@@ -209,7 +209,11 @@ final class Prepared implements AutoCloseable {
                 Duck.DESTROY_DATA_CHUNK.destroy(chunk);
             }
         }
-        // A failure in mid-stream looks like the end, apart from this.
+        requireEnded(result);
+    }
+
+    /** A failure in mid-stream looks like the end, apart from this. */
+    static void requireEnded(MemorySegment result) {
         long error = Duck.RESULT_ERROR.call(result.address());
         if (error != 0) {
             throw DuckErrors.of(Duck.text(error));

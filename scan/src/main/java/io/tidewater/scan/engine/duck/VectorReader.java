@@ -18,6 +18,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -36,10 +37,13 @@ final class VectorReader {
             Pattern.compile("\"[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+\"|(NaN|-?Infinity)");
 
     private final List<ResultColumn> columns;
+    private final LongConsumer onDropped;
     private BatchBuilder builder;
     private final int fixedRowBytes;
 
-    VectorReader(List<ResultColumn> columns) {
+    /** {@code onDropped} hears how many bytes have become garbage. */
+    VectorReader(List<ResultColumn> columns, LongConsumer onDropped) {
+        this.onDropped = onDropped;
         this.columns = columns;
         this.builder = new BatchBuilder(Results.carriersOf(columns));
         this.fixedRowBytes = columns.stream()
@@ -61,7 +65,7 @@ final class VectorReader {
             for (int column = 0; column < data.length; column++) {
                 copy(column, data[column], validity[column], from, to);
             }
-            Garbage.dropped(send(batches));
+            onDropped.accept(send(batches));
             from = to;
         }
     }
@@ -71,7 +75,7 @@ final class VectorReader {
         ColumnBatch batch = builder.build();
         if (batch.sizeBytes() > 2 * SPLIT_BYTES) {
             builder = new BatchBuilder(Results.carriersOf(columns));
-            Garbage.dropped(batch.sizeBytes());
+            onDropped.accept(batch.sizeBytes());
         }
         batches.accept(batch);
         return batch.sizeBytes();
