@@ -51,8 +51,7 @@ public record Deadline(long nanos) {
                 throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while " + waitedFor);
             }
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw TidewaterException.from(e);
+            throw cancelled(e);
         }
     }
 
@@ -67,8 +66,12 @@ public record Deadline(long nanos) {
         } catch (ExecutionException | TimeoutException e) {
             throw TidewaterException.from(e);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The request was cancelled", e);
+            throw cancelled(e);
         }
+    }
+
+    private static TidewaterException cancelled(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new TidewaterException(ErrorCode.UNAVAILABLE, "The request was cancelled", cause);
     }
 }
