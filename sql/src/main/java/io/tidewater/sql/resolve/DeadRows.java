@@ -158,12 +158,11 @@ public final class DeadRows {
         }
         boolean hasBoundaries = added != null || hasDeletions();
         String rows = hasBoundaries ? withBoundaries() : STORED;
+        // DuckDB would otherwise move the test of the change down, and copy every boundary into each predicate.
+        String signed =
+                hasDeletions() ? with(change, "change", withHiddenBy(rows) + BARRIER) : with(change, "change", rows);
         return new Statement(
-                "SELECT %s FROM %s WHERE change <> 0"
-                                .formatted(
-                                        items(wanted),
-                                        with(change, "change", hasDeletions() ? withHiddenBy(rows) : rows))
-                        + BARRIER,
+                "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER,
                 List.of(),
                 hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());
     }
