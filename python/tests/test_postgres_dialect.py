@@ -1,5 +1,6 @@
 """The PostgreSQL port against a real PostgreSQL. Whatever that answers, the port answers alike or refuses."""
 
+import asyncio
 import itertools
 import json
 import math
@@ -14,6 +15,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import asyncpg
 import psycopg
 import pytest
 from conftest import ROOT, Cluster, free_ports
@@ -331,8 +333,35 @@ def test_numeric_parameters(real: psycopg.Connection, port: psycopg.Connection, 
                 want, got = (each.execute(sql, values, binary=mark == "%b").fetchall() for each in (real, port))
                 assert got == want, (item, value)
     for long in ("1." + "0" * 40 + "1", "1" * 40):
-        with pytest.raises(psycopg.Error, match="38 digits"):
-            port.execute(f"SELECT 1.0 = {mark}", [Decimal(long)])
+        assert port.execute(f"SELECT 1.0 < {mark}", [Decimal(long)]).fetchall() == [(True,)]
+
+
+def test_floats_that_asyncpg_sends_as_numeric(real: psycopg.Connection, port: psycopg.Connection) -> None:
+    """Each has all the digits of its bits, so 2.675 is a little less than that."""
+    floats = [0.1, -0.1, 2.675, -1.005, 0.125, 1e-30, 99999.994]
+
+    async def run(info: psycopg.ConnectionInfo) -> list[Any]:
+        connection = await asyncpg.connect(host=info.host, port=info.port, user=info.user, database=info.dbname)
+        await connection.execute("CREATE TABLE floats (id INTEGER, cents NUMERIC(12,2), fine NUMERIC(38,33))")
+        await connection.executemany("INSERT INTO floats VALUES ($1, $2, $3)", [(1, each, each) for each in floats])
+        found = []
+        for each in floats:
+            for sql in (
+                "INSERT INTO floats (id, cents) VALUES (2, $1)",
+                "INSERT INTO floats VALUES (3, $1::numeric(12,1), 0)",
+                "INSERT INTO floats SELECT 4, $1::numeric, $1::numeric",
+                "SELECT CAST($1 AS numeric(12,2))",
+                "SELECT round($1::numeric, 20)",
+                "SELECT $1::numeric",
+                "SELECT sum(cents) * $1 FROM floats",
+                "SELECT count(*) FROM floats WHERE cents >= $1",
+            ):
+                found.append(await connection.fetch(sql, each))
+        found.append(await connection.fetch("SELECT * FROM floats ORDER BY 1, 2, 3"))
+        await connection.close()
+        return [list(map(tuple, rows)) for rows in found]
+
+    assert asyncio.run(run(port.info)) == asyncio.run(run(real.info))
 
 
 def statements(file: str) -> Iterator[str]:

@@ -54,12 +54,14 @@ class PostgresCastsTest extends PostgresFixture {
     }
 
     @Test
-    void aNumericWithMoreDigitsThanADecimalIsRefused() throws SQLException {
+    void aNumericMayHaveMoreDigitsThanADecimal() throws SQLException {
         try (Connection prepared = open(2, "prepareThreshold=-1");
                 PreparedStatement select = prepared.prepareStatement("SELECT 2 * ?::numeric")) {
             for (String digits : List.of("0." + "3".repeat(45), "1" + "0".repeat(39) + "1")) {
                 select.setBigDecimal(1, new BigDecimal(digits));
-                assertThat(stateOf(select::executeQuery)).isEqualTo("22003");
+                assertThat(rows(select.executeQuery()))
+                        .containsExactly(
+                                new BigDecimal(digits).multiply(BigDecimal.TWO).toPlainString());
             }
         }
     }

@@ -106,10 +106,19 @@ class PostgresValuesTest extends PostgresFixture {
     }
 
     @Test
-    void aNumericParameterWithAllTheDigitsOfADoubleIsRefused() throws SQLException {
+    void aNumericParameterKeepsAllTheDigitsOfADouble() throws SQLException {
         try (PreparedStatement select = connection.prepareStatement("SELECT 0.1 >= ?")) {
             select.setBigDecimal(1, new BigDecimal("0.1000000000000000055511151231257827021181583404541015625"));
-            assertThat(stateOf(select::executeQuery)).isEqualTo("22003");
+            assertThat(rows(select.executeQuery())).containsExactly("f");
+        }
+    }
+
+    /** PostgreSQL gives 0 and 2.3333333333333333. */
+    @Test
+    void expectedFailureAChoiceAmongDecimalsHasTheLargestScale() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement(
+                "SELECT coalesce(price, 0)::text, coalesce(price, 7) / 3 FROM (SELECT NULL::numeric(38,18) AS price) q")) {
+            assertThat(rows(select.executeQuery())).containsExactly("0.000000000000000000|2.333333333333333333");
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlainValues {
     private static final int MAX_NUMBER_CHARS = 64;
+    private static final Pattern FRACTION = Pattern.compile("-?\\d{1,38}\\.\\d{1,200}");
 
     private final Tokens tokens;
     private final List<@Nullable Object> parameters;
@@ -111,6 +113,12 @@ public final class PlainValues {
         if (value instanceof TimeText(String given, String inUtc)) {
             boolean isTime = type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
             return isTime ? inUtc != null && add(column, inUtc) : add(column, given);
+        }
+        if (value instanceof String digits
+                && type.kind() == ColumnType.Kind.DECIMAL
+                && dialect == SqlDialect.POSTGRES
+                && FRACTION.matcher(digits).matches()) {
+            return add(column, new BigDecimal(digits).setScale(type.scale(), RoundingMode.HALF_UP));
         }
         if ((value instanceof Double || value instanceof Float) && type.kind() == ColumnType.Kind.DECIMAL) {
             double number = ((Number) value).doubleValue();

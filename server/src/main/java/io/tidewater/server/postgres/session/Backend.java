@@ -197,7 +197,7 @@ final class Backend {
         }
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled written = Unrolled.of(change.sql().text(), declaredOids, parameters);
+        Unrolled written = unroll(change.sql().text(), declaredOids, parameters);
         Unrolled flat = written.withSql(dialect.change(written));
         boolean inserts = change.keyword().equals("insert");
         if (inserts && (session.block() != null || session.implicit().isOpen())) {
@@ -340,14 +340,19 @@ final class Backend {
         }
     }
 
+    private Unrolled unroll(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+        return LongNumerics.spellOut(
+                Unrolled.of(sql, declaredOids, parameters), session.variables().dialect());
+    }
+
     private Unrolled translate(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
-        Translations.Known known = Unrolled.isFlat(declaredOids, parameters)
+        Translations.Known known = Unrolled.isFlat(declaredOids, parameters) && !LongNumerics.areAmong(parameters)
                 ? translations.of(sql, declaredOids)
                 : new Translations.Known();
         if (known.text != null) {
             return new Unrolled(known.text, declaredOids, parameters, Set.of());
         }
-        Unrolled flat = Unrolled.of(sql, declaredOids, parameters);
+        Unrolled flat = unroll(sql, declaredOids, parameters);
         String text = dialect.query(flat);
         known.text = dialect.wasTimeless() ? text : null;
         return flat.withSql(text);

@@ -52,7 +52,7 @@ public final class Parameters {
         if (binary) {
             int oid = declaredOid == UNSPECIFIED ? inferredOid.getAsInt() : declaredOid;
             return PostgresType.withOid(oid)
-                    .map(type -> requireFits(BinaryFormat.read(type, bytes)))
+                    .map(type -> BinaryFormat.read(type, bytes))
                     .or(() -> PostgresType.withArrayOid(oid).map(type -> ArrayParameters.fromBinary(type, bytes)))
                     .orElseThrow(() -> SqlState.NOT_SUPPORTED.error(
                             "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
@@ -76,14 +76,22 @@ public final class Parameters {
                 .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
     }
 
-    /** Refuses a number that no DECIMAL holds. */
-    private static Object requireFits(Object value) {
-        if (!(value instanceof BigDecimal number)
-                || Math.max((long) number.precision() - Math.min(0, number.scale()), number.scale())
-                        <= MAX_DECIMAL_DIGITS) {
-            return value;
+    /** Whether it is a number that no DECIMAL holds. */
+    public static boolean exceedsDecimal(@Nullable Object value) {
+        return value instanceof BigDecimal number
+                && Math.max((long) number.precision() - Math.min(0, number.scale()), number.scale())
+                        > MAX_DECIMAL_DIGITS;
+    }
+
+    public static RuntimeException tooManyDigits() {
+        return SqlState.OUT_OF_RANGE.error("A numeric parameter has over 38 digits; round it, or send it as float8");
+    }
+
+    private static BigDecimal requireFits(BigDecimal number) {
+        if (exceedsDecimal(number)) {
+            throw tooManyDigits();
         }
-        throw SqlState.OUT_OF_RANGE.error("A numeric parameter has over 38 digits; round it, or send it as float8");
+        return number;
     }
 
     /** The elements of an array's text, such as <code>{a,"b c",NULL}</code>. */
@@ -130,7 +138,7 @@ public final class Parameters {
             case INT8, OID -> Long.parseLong(text.strip());
             case FLOAT4 -> (float) parseFloating(text.strip(), true);
             case FLOAT8 -> parseFloating(text.strip(), false);
-            case NUMERIC -> requireFits(parseDecimal(text.strip()));
+            case NUMERIC -> parseDecimal(text.strip());
             case BYTEA -> TextFormat.parseBytes(given);
             case DATE, TIMESTAMP -> {
                 Spelling.requireKnownWords(text);
@@ -203,9 +211,15 @@ public final class Parameters {
     }
 
     private static Object parseDecimal(String text) {
-        return text.isEmpty() || text.charAt(text.length() - 1) > '9'
-                ? (Object) parseFloating(text, false)
-                : exact(text);
+        if (text.isEmpty() || text.charAt(text.length() - 1) > '9') {
+            return parseFloating(text, false);
+        }
+        BigDecimal number = exact(text);
+        // It may be spelled out without its exponent.
+        if (Math.abs((long) number.scale()) > MAX_NUMBER_CHARS) {
+            throw tooManyDigits();
+        }
+        return number;
     }
 
     private static BigDecimal exact(String text) {
