@@ -1,0 +1,66 @@
+# A node warms up before it takes duties
+
+**Problem.** A planned restart at half the peak rate of lookups made many reads fail or crawl for 10 to 50 s. Every lookup waits for every leader, and the new process led, read files and took clients' reads at once, on code that
+needs about 45 CPU-seconds of compiling. See [overloaded reads](overloaded-reads.md).
+
+All figures are single runs of three two-core nodes, on cores that other work shared. No answer was wrong in any.
+
+## What to practise on
+
+| Option | Verdict |
+|---|---|
+| Call the hot classes with made-up rows | Reasoned. It breaks with every change to them, and fakes spoil the compiler's profiles |
+| A hidden table in the real cluster | Reasoned. It loads the nodes that already carry the absent one's share, and the store |
+| A small share of the real work | It was there, as the ramp of leaderships. A leader of one partition gets every lookup |
+| **A whole private cluster in the process, driven by the Java client and HTTP** | Built. It knows only public interfaces, and borrows the node's SQL engine. The heap had 84 MB live |
+
+It leaves TLS and the PostgreSQL port cold. One of its nodes restarts early on, so that code is not compiled without the branches that a moving leader takes; that gain was not measured.
+
+| First version | What happened | Now |
+|---|---|---|
+| It ends when the compilers' time stops growing | That time is added as each method ends: 3 s in one period of 4 s, and 19 in the next | It samples their queues |
+| The load is closed-loop | On one core the compiler got 19% | It rests as long as it works. On two cores the compiler gets half of one |
+
+The queue fell from 280 methods to about 30 in 45 s, and was empty after 87. So `/ready` takes 93 to 97 s, twice what I had expected.
+
+Local clusters start by the hundred, so `up` warms only a node that joins under load. Delaying their warm-up until they are idle would have spoiled measurements of idle CPU.
+
+Owners and hubs are not listed in the controller's state. It has one duty for each member, from which they follow, and takes the query role from a member that is off duty. Scans, merges, second copies and the Java clients of
+release 0.4.0 already went by that role.
+
+## The second cause was not coldness
+
+With the warm-up alone, `bench/scenes restart` still lost 86,196 reads. The threads' CPU showed why: file reads took 160% of a core on one node and 60% on the others. A merge goes to the node that has most of its inputs, so one node ends with
+all merged files, and every lookup reads those. The cold node also still read the fresh files of its earlier run.
+
+Now a coordinator copies a file that it looks into a hundred times a second, and reads it in place of whichever node its batches wait for longest (`HotFiles`). Always reading its own copies would be simpler, but would put all
+the work on a node to which clients send everything.
+
+| At 8,160 lookups a second | Failed reads | p99 in ms, in each 5 s from the stop |
+|---|---|---|
+| Warm-up | 86,196 | 758, seven of 4,400 to 7,000, twelve of 102 to 1,237, and about 4,000 once it was on duty |
+| Warm-up and hot files | 0 | 1,810, 115, 202, fifteen of 18 to 148, then 219, 101, 696, 253 and 134 as its duties came, 45 and 59 |
+
+The peak was 16,315 in both, by steps of 30%. Hot files were not run without the warm-up, so that one's own gain is not known. On cores that were far busier, another generator's restart at half the peak still had reads refused for 50 s.
+
+**The target of 100 ms within 5 s is missed.** In its first 15 s on duty the warm node's compiler still takes a fifth to a half of a core, so real reads differ from the practised ones. Replaying its peers' recent statements may close that.
+
+## The ahead-of-time cache
+
+`aot-cache` trains on the same private cluster. It took 68 s, and made 133 MiB.
+
+| Three empty nodes, two runs each in turn | With | Without |
+|---|---|---|
+| Seconds until they serve | 4.9, 4.0 | 7.0, 6.4 |
+| CPU-seconds until the first answer | 26, 24 | 34, 36 |
+
+It is a command, and not a side effect of a first start, which would take a minute of CPU just when the node needs it.
+
+## All nodes killed with a backlog
+
+With 1 GB each and the store down, writes went on after 8 s, and view reads were normal after 25 s. Lookups took 5 to 11 s until 45 s, since sorted copies of the backlog were begun only after 30 s. That wait is there to tell an outage from a late seal, so it is now
+4 s once the store is known to be down. Keeping the copies through a restart would remove the rest.
+
+## Not built: one scan for all of a mirror's shards
+
+A scan delivers to one node. Five minutes of `sensor_readings` are about 7 GB, which a two-core node needs 30 to 70 s to pass on, while each of 32 owners now gets its 225 MB at the same time. One scan pays only if the workers send each row straight to its shard's owner.
