@@ -107,6 +107,17 @@ class SplitQueriesTest {
                 .contains("columns: g, n]");
     }
 
+    /** DuckDB sees the files' own bounds, which are cut to 64 bytes. */
+    @Test
+    void extremesOfLongTextsAreNotTakenFromTheirBounds() throws SQLException {
+        run("CREATE TABLE texts (s TEXT)");
+        String insert = "INSERT INTO texts SELECT repeat('a', 70) || i FROM range(100) t(i)";
+        write(insert);
+        plain.execute(insert);
+        assertThat(difference("SELECT min(s), max(s) FROM texts")).isEmpty();
+        assertThat(difference("SELECT min(s), max(s) FROM (FROM texts)")).isEmpty();
+    }
+
     @Test
     void partsReadTheirCutAcrossChangesOfSchemaAndRetention() {
         client.query("CREATE TABLE aging (k INTEGER, day DATE, file_row_number INTEGER) WITH (key = k, time = day)")

@@ -1,5 +1,6 @@
 package io.tidewater.scan.split;
 
+import java.util.concurrent.Semaphore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -28,7 +29,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs coordinators' parts, one at a time, since each is sized for the engine's memory. A part that has its turn waits only for scans
+ * Runs coordinators' parts, usually one at a time, since each is sized for the engine's memory. A part that has its turn waits only for scans
  * and for its coordinator's next call, and neither of those waits for a part. So split queries cannot deadlock.
  */
 final class PartWorker implements AutoCloseable {
@@ -38,12 +39,17 @@ final class PartWorker implements AutoCloseable {
     /** A coordinator that has not called for this long has frozen or gone. */
     private static final long LEASE_MILLIS = 10_000;
 
+    /** A part that has waited this long starts beside the others, and DuckDB spills. So one runaway join stops no other query. */
+    private static final long TURN_MILLIS = 5_000;
+
+    private static final int MAX_AT_ONCE = 4;
+
     private final Engine engine;
     private final LocalTables tables;
     private final LongAdder started;
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("parts").daemon().factory());
+    private final Semaphore turn = new Semaphore(1, true);
+    private final ExecutorService threads = Executors.newFixedThreadPool(MAX_AT_ONCE, Thread.ofPlatform().name("part-", 0).daemon().factory());
 
     PartWorker(NodeContext node, Engine engine, LocalTables tables) {
         this.engine = engine;
@@ -60,18 +66,30 @@ final class PartWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        thread.shutdown();
+        threads.shutdown();
         drop(_ -> true);
     }
 
     private CompletableFuture<Empty> start(Run run) {
-        if (runs.size() >= MAX_RUNS || thread.isShutdown()) {
+        if (runs.size() >= MAX_RUNS || threads.isShutdown()) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("A node takes no more parts of queries"));
         }
         runs.put(run.task.id(), run);
         Thread.startVirtualThread(run::dropWhenUnwanted);
-        thread.execute(run::produce);
+        threads.execute(() -> produceInTurn(run));
         return CompletableFuture.completedFuture(Empty.VALUE);
+    }
+
+    private void produceInTurn(Run run) {
+        boolean hasTurn = false;
+        try {
+            hasTurn = turn.tryAcquire(TURN_MILLIS, TimeUnit.MILLISECONDS);
+            run.produce();
+        } catch (InterruptedException _) {
+            run.endLease();
+        } finally {
+            turn.release(hasTurn ? 1 : 0);
+        }
     }
 
     private CompletableFuture<Page> next(long id) {
