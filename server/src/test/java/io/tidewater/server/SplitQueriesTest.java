@@ -89,8 +89,8 @@ class SplitQueriesTest {
     @Test
     void noFilterReachesASideThatItsJoinKeeps() throws SQLException {
         for (String type : List.of("INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI")) {
-            for (String sides : List.of(
-                    "large %s JOIN (FROM medium WHERE k < 9) m", "(FROM medium WHERE n = 3) m %s JOIN large")) {
+            for (String sides :
+                    List.of("large %s JOIN (FROM medium WHERE k < 9) m", "(FROM medium WHERE n = 3) m %s JOIN large")) {
                 String sql = "SELECT count(*), sum(k) FROM %s USING (k)".formatted(sides.formatted(type));
                 assertThat(difference(sql)).as(sql).isEmpty();
             }
@@ -150,7 +150,8 @@ class SplitQueriesTest {
         assertThat(rows(Query.of(sql))).isEqualTo("[[501, 15]]");
         assertThat(rows(Query.of(sql).at(before))).isEqualTo("[[400, 800]]");
         client.query("ALTER TABLE aging SET (retention = '30 days')").close();
-        InProcessCluster.eventually(() -> rows(Query.of("SELECT count(*) FROM aging")).equals("[[301]]"));
+        InProcessCluster.eventually(
+                () -> rows(Query.of("SELECT count(*) FROM aging")).equals("[[301]]"));
         assertThat(rows(Query.of(sql))).isEqualTo("[[301, 10]]");
         assertThatThrownBy(() -> rows(Query.of(sql).at(before))).hasMessageContaining("Retention has removed");
     }

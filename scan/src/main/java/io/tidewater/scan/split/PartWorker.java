@@ -1,6 +1,5 @@
 package io.tidewater.scan.split;
 
-import java.util.concurrent.Semaphore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -49,7 +49,8 @@ final class PartWorker implements AutoCloseable {
     private final LongAdder started;
     private final Map<Long, Run> runs = new ConcurrentHashMap<>();
     private final Semaphore turn = new Semaphore(1, true);
-    private final ExecutorService threads = Executors.newFixedThreadPool(MAX_AT_ONCE, Thread.ofPlatform().name("part-", 0).daemon().factory());
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            MAX_AT_ONCE, Thread.ofPlatform().name("part-", 0).daemon().factory());
 
     PartWorker(NodeContext node, Engine engine, LocalTables tables) {
         this.engine = engine;
