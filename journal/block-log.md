@@ -12,7 +12,7 @@ acknowledgment. Each follower indexed it at once, and read and checked it again 
 | What makes an acknowledged offset safe | The follower compares each head with its partition's fence and last mark, and a record that it cannot take ends the session | Reading no heads, and ending the session at every fence, discard and assignment. But followers also repair each other, so a block can repeat a record, and on replay a repeated record removes the later ones. Every hedged read with a repair would have had to end the session |
 | When a follower indexes | A partition's 16 records at a time, from one array of heads, or when anything asks for that log | All partitions at a barrier. Reasoned: a barrier short enough for the tail finds under two records of each partition |
 | What the leader keeps for an acknowledgment | One location for each follower, since blocks go in the WAL's order | A queue of records for each follower |
-| Where producers' sockets are read | On one thread of their own | See below |
+| Where producers' sockets are read | On the port's loops, as before | One loop: see below |
 
 Followers no longer read a record back to commit it. So damage on a follower's disk is found when the record is next read, or at a restart.
 
@@ -20,7 +20,7 @@ Followers no longer read a record back to commit it. So damage on a follower's d
 
 All three ways were built on top of blocks, and took turns on an idle 32-core machine: `bench/measure halyard:15 --warmup 32 --set node.real_time=false --set node.warm_up=never`. Every limit held and no answer was wrong.
 
-| Two runs each | Spread over the port's loops | **One loop of their own** | Polled by the log's thread, once a round |
+| Two runs each | **Spread over the port's loops** | One loop of their own | Polled by the log's thread, once a round |
 |---|---|---|---|
 | Socket, log and sync threads, cores | 2.99; 2.68 | 2.67; 2.55 | 2.38; 2.41 |
 | The busiest kind of thread, cores on each node | 0.40; 0.35 | 0.40; 0.38 | 0.69; 0.69 |
@@ -33,7 +33,22 @@ The third is the cheapest and the quickest, by 0.2 cores and 1 ms. It lost becau
 It is in "Try polling producers' connections from the log's thread, once a round", which also has to poll every millisecond when idle. Connections that leave the log's thread when it gets busy would have both.
 The totals of the first two cannot be told apart in these runs.
 
-With TLS, and for clients that do not name the lane in their greeting, connections stay spread.
+The second, "Read all producers' connections on one loop", was merged first. It was then timed together with blocks against the commit before both, on a host that was busy, and unevenly.
+The peaks are closed-loop, without reads, for 4 to 7 s after 9 s of warm-up. The burst had 15 s after 32.
+
+| | Before | Blocks and one loop |
+|---|---|---|
+| Peak of `small`, million rows a second | 2.56; 3.71 | 2.90; 3.22 |
+| The same with 3 rows in a batch | 0.241; 0.386 | 0.221; 0.301 |
+| Its ack p50, ms | 8.1; 7.2 | 10.7; 9.7 |
+| Peak of `large` | 7.5; 15.5 | 11.2; 16.8 |
+| Waiting for the host in those runs, s | 265; 35 | 145; 87 |
+| The burst's socket, log and sync threads, cores | 3.97 | 3.26 |
+| Its thousand rows for each CPU-second | 346 | 419 |
+| Waiting for the host in it, s | 417 | 152 |
+
+Both bursts missed the write-to-answer limit, and the calmer host flatters the second. Tiny batches lost 8% and 22% of their peak, the first on the calmer host. Presumably the one loop was full, or rested where three had not.
+That is too much for 0.1 to 0.3 cores, so the loop was removed. The peak was not timed again on that machine, and blocks alone were never timed there against the commit before.
 
 ## Not built
 

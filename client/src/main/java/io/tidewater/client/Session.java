@@ -3,7 +3,6 @@ package io.tidewater.client;
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.wire.Hello;
-import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,8 +35,7 @@ final class Session implements AutoCloseable {
             long bufferBytes,
             Duration timeout) {
         for (int thread = 0; thread < threads; thread++) {
-            // The lane tells a node that the connection is for writes.
-            writers.add(new Links(newNetwork("tidewater-write", tls), hello.to("", Method.Lane.LOG), health));
+            writers.add(new Links(newNetwork("tidewater-write", tls), hello, health));
         }
         nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call", tls), hello, health), health, timeout);
         // Reads have their own threads, so that decoding a large result delays no acknowledgment.

@@ -37,7 +37,7 @@ public final class PromptThreads {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Pattern PROMPT = Pattern.compile(
-            "(log-sync|controller|raft-[a-z]+|(log|native|producers|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
+            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
 
     /** Writes and refusals wait for these too: the thread of HTTP, carriers of virtual threads, timers and the collector. */

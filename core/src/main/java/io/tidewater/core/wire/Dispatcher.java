@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -62,7 +61,7 @@ public final class Dispatcher<C> {
         this.admit = admit;
     }
 
-    /** From now on, nodes' connections for a lane with a thread of its own move to that thread of this network, and producers' to theirs. */
+    /** From now on, nodes' connections for a lane with a thread of its own move to that thread of this network. */
     public void carryLanesOn(Network network) {
         lanes = network;
     }
@@ -214,22 +213,8 @@ public final class Dispatcher<C> {
                     welcomeOn(home.forLane(hello.lane()), context);
                     return;
                 }
-                if (node == null
-                        && home != null
-                        && hello.lane() == Method.Lane.LOG
-                        && gainsByOneLoop(context.channel())) {
-                    welcomeOn(home.forProducers(), context);
-                    return;
-                }
             }
             welcome(context);
-        }
-
-        /** Decrypting is work for every loop, and a port with only one has its producers together already. */
-        private static boolean gainsByOneLoop(Channel channel) {
-            return channel.pipeline().get(SslHandler.class) == null
-                    && channel.eventLoop().parent() instanceof PacedLoops loops
-                    && loops.executorCount() > 1;
         }
 
         /** The caller sends nothing until it is welcomed, so no frame is in hand while the connection changes threads. */

@@ -58,7 +58,6 @@ public final class Network implements AutoCloseable {
     private static final int MAX_READ_BYTES = 512 << 10;
 
     private static final int MAX_READS_IN_A_ROW = 2;
-    private static final int UNPACED = 0;
 
     private final boolean epoll = Epoll.isAvailable();
     private final NameLookups names = new NameLookups(InetAddress::getAllByName);
@@ -72,21 +71,21 @@ public final class Network implements AutoCloseable {
 
     /** With {@code tls}, the connections that it makes use it. */
     public Network(String name, int threads, @Nullable SslContext tls) {
-        this(name, threads, tls, UNPACED);
+        this(name, threads, tls, false);
     }
 
-    private Network(String name, int threads, @Nullable SslContext tls, int minEventsPerPeriod) {
+    private Network(String name, int threads, @Nullable SslContext tls, boolean paced) {
         this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        loops = minEventsPerPeriod != UNPACED
-                ? new PacedLoops(threads, factory, handlers, minEventsPerPeriod)
+        loops = paced
+                ? new PacedLoops(threads, factory, handlers)
                 : new MultiThreadIoEventLoopGroup(threads, factory, handlers);
     }
 
     /** Under thousands of messages a second from many connections, its threads take those of a millisecond or two at a time. */
     public static Network paced(String name, int threads) {
-        return new Network(name, threads, null, Pacer.MIN_EVENTS_PER_PERIOD);
+        return new Network(name, threads, null, true);
     }
 
     /** Reads {@code host:port}. It never blocks: a name is looked up by each connection to it. */
@@ -120,22 +119,10 @@ public final class Network implements AutoCloseable {
      * none, since nobody would stop it, and it would keep a caller's connection to a node that has gone.
      */
     public Network forLane(Method.Lane lane) {
-        return lane.ownThread == null ? this : ownThread(lane.ownThread, UNPACED);
-    }
-
-    /**
-     * The one thread for producers' connections. A request costs less the more of them a poll finds, and the log that they feed has
-     * one thread too. It has the traffic of several loops, so it takes more of that before it rests. See journal/block-log.md.
-     */
-    Network forProducers() {
-        return ownThread("producers", 2 * Pacer.MIN_EVENTS_PER_PERIOD);
-    }
-
-    private Network ownThread(String name, int minEventsPerPeriod) {
         synchronized (ownThreads) {
-            return loops.isShuttingDown()
+            return lane.ownThread == null || loops.isShuttingDown()
                     ? this
-                    : ownThreads.computeIfAbsent(name, _ -> new Network(name, 1, tls, minEventsPerPeriod));
+                    : ownThreads.computeIfAbsent(lane.ownThread, name -> new Network(name, 1, tls));
         }
     }
 

@@ -11,14 +11,14 @@ import java.util.concurrent.locks.LockSupport;
 /** Event loops that each obey a {@link Pacer}. */
 final class PacedLoops extends MultiThreadIoEventLoopGroup {
 
-    PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers, int minEventsPerPeriod) {
-        super(threads, factory, handlers, minEventsPerPeriod);
+    PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers) {
+        super(threads, factory, handlers);
     }
 
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... arguments) {
         return new SingleThreadIoEventLoop(this, executor, handlers) {
-            private final Pacer pacer = new Pacer((Integer) arguments[0], System.nanoTime());
+            private final Pacer pacer = new Pacer(System.nanoTime());
 
             @Override
             protected int runIo() {

@@ -17,16 +17,14 @@ final class Pacer {
     private static final long WINDOW_NANOS = 20 * PERIOD_NANOS;
 
     /** A caller who waits for each answer cannot keep this up once it is paced, so its pacing ends again. */
-    static final int MIN_EVENTS_PER_PERIOD = 3;
+    private static final int MIN_EVENTS_PER_PERIOD = 3;
 
-    private final int minEventsPerPeriod;
     private long windowNanos;
     private long polledNanos;
     private long events;
     private boolean busy;
 
-    Pacer(int minEventsPerPeriod, long nowNanos) {
-        this.minEventsPerPeriod = minEventsPerPeriod;
+    Pacer(long nowNanos) {
         windowNanos = nowNanos;
     }
 
@@ -45,7 +43,7 @@ final class Pacer {
         events += readySockets;
         long elapsedNanos = startNanos - windowNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            busy = events >= minEventsPerPeriod * elapsedNanos / PERIOD_NANOS;
+            busy = events >= MIN_EVENTS_PER_PERIOD * elapsedNanos / PERIOD_NANOS;
             windowNanos = startNanos;
             events = 0;
         }

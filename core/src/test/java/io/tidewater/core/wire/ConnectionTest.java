@@ -20,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,32 +79,6 @@ class ConnectionTest {
 
         assertThat(answers.stream().map(answer -> answer.join().value())).containsExactlyElementsOf(sent);
         assertThat(heard).isEqualTo(sent);
-    }
-
-    @Test
-    void connectionsForWritesShareOneThreadThatNoOtherClientHas() {
-        Dispatcher<String> dispatcher = new Dispatcher<>(_ -> "caller");
-        dispatcher.carryLanesOn(network);
-        dispatcher.serve(
-                ECHO,
-                (_, _) -> CompletableFuture.completedFuture(
-                        new Text(Thread.currentThread().getName())));
-        try (Network port = Network.paced("port", 2)) {
-            var at = (InetSocketAddress)
-                    port.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), dispatcher::attach)
-                            .localAddress();
-            Hello writer = Hello.ofClient(null).to("", Method.Lane.LOG);
-
-            List<String> threads = Stream.of(writer, writer, Hello.ofClient(null))
-                    .map(hello -> new Connection(network, at, hello)
-                            .call(ECHO, new Text(""), 60_000)
-                            .join()
-                            .value())
-                    .toList();
-
-            assertThat(threads.get(0)).startsWith("producers").isEqualTo(threads.get(1));
-            assertThat(threads.get(2)).startsWith("port");
-        }
     }
 
     @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
-    private final Pacer pacer = new Pacer(Pacer.MIN_EVENTS_PER_PERIOD, 0);
+    private final Pacer pacer = new Pacer(0);
     private long nowNanos;
 
     @Test
