@@ -61,6 +61,8 @@ It is a command, and not a side effect of a first start, which would take a minu
 With 1 GB each and the store down, writes went on after 8 s, and view reads were normal after 25 s. Lookups took 5 to 11 s until 45 s, since sorted copies of the backlog were begun only after 30 s. That wait is there to tell an outage from a late seal, so it is now
 4 s once the store is known to be down. Keeping the copies through a restart would remove the rest.
 
+That change's gain is not shown. The one run after it was **worse**: writes went on after 35 s, the view's watermark after 35 s, and lookups were normal after 65 s. It also had the log of blocks, and a load average of 90 on the 32 cores, so its cause is not known.
+
 ## Not built: one scan for all of a mirror's shards
 
 A scan delivers to one node. Five minutes of `sensor_readings` are about 7 GB, which a two-core node needs 30 to 70 s to pass on, while each of 32 owners now gets its 225 MB at the same time. One scan pays only if the workers send each row straight to its shard's owner.
