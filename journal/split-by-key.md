@@ -28,7 +28,7 @@ stream, and fewer columns behind a star were not measured by themselves.
 |---|---|
 | A scan with a filter for its range | Only the fallback. It is a shuffle through Java, and that path took half or more of the CPU before |
 | Spooled buckets that parts pull | Not built or measured. It pays that path once, where hashed parts decode every row once for each part |
-| **The files, in the part's own cache** | Chosen. DuckDB gets sizes, threads and its own join filters. The price is a first fetch from the store, which was not timed by itself |
+| **The files, in the part's own cache** | Chosen. DuckDB gets sizes, threads and its own join filters. The price is a first fetch from the store |
 
 `read_parquet(schema = ...)` does estimate one row. Naming a file's columns by their places keeps the estimate, so files are grouped by their columns.
 
@@ -46,7 +46,8 @@ Splitting is decided for each run, from sizes after pruning. Short queries keep 
 ## Faults
 
 A part's rows are held back until it ends, so nothing has to be skipped when it runs again. With a node frozen, a node killed or an engine killed 0.7 s into the bill, it was exact
-in 4.0 to 4.6 s. Three medians by meter were too large for one of six parts, which was halved.
+in 4.0 to 4.6 s. Three medians by meter were too large for one of six parts, which was halved. For 3M meters and 61M readings the bill had 12 parts, and was exact in 10.9 s
+at first, in 8.1 s once its files were cached, and in 10.5 s with a node killed after 3 s. One DuckDB took 5.9 s, in four ranges.
 
 Strictly one part at a time let one runaway join stop every other split query, so a part now waits 5 s at most. A slow node's part is not hedged.
 
