@@ -16,6 +16,17 @@ acknowledgment. Each follower indexed it at once, and read and checked it again 
 
 Followers no longer read a record back to commit it. So damage on a follower's disk is found when the record is next read, or at a restart.
 
+## What blocks gain alone
+
+`LogBenchmark`, alternately on a very busy shared machine. The lone writer's p99 was anywhere from 3 to 120 ms there.
+
+| Three runs each | Before | Blocks |
+|---|---|---|
+| 30,000 batches of 1 KB a second on 2,000 partitions: log threads, cores | 0.80; 0.85; 0.85 | 0.75; 0.65; 0.71 |
+| 300 small batches a second on one partition: ack p50, ms | 1.27; 0.98; 1.04 | 1.15; 0.84; 1.14 |
+
+In a profile of `small` with blocks, the kernel's share of the log's threads is about a third. Sequencing and committing have a sixth each, and following an eighth.
+
 ## Producers' sockets
 
 All three ways were built on top of blocks, and took turns on an idle 32-core machine: `bench/measure halyard:15 --warmup 32 --set node.real_time=false --set node.warm_up=never`. Every limit held and no answer was wrong.
