@@ -24,6 +24,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [row-path-third-pass](row-path-third-pass.md) | A third pass over that CPU |
 | [five-minutes-on-one-disk](five-minutes-on-one-disk.md) | What five minutes of the burst showed that 20 s did not |
 | [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, which halved the CPU but slowed pools of threads; a third less garbage |
+| [block-log](block-log.md) | Replication by blocks, where producers' sockets are read, and the bugs planted in it |
 
 ## Overload and outages
 
@@ -37,6 +38,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [memory-plan](memory-plan.md) | One sum of a node's memory, checked at the start |
 | [cluster-capacity](cluster-capacity.md) | How many tables and partitions a cluster may have |
 | [one-runner](one-runner.md) | One runner for background work, which reports what keeps failing |
+| [cold-nodes](cold-nodes.md) | Warming up before duties, hot files, and the ahead-of-time cache |
+| [slow-nodes](slow-nodes.md) | A node that its peers find slow loses its duties |
 
 ## The controller and failover
 
@@ -73,6 +76,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [stand-in-store](stand-in-store.md) | The stand-in store and local processes |
 | [store-path](store-path.md) | The round trips of a durable write, two ways to shorten them that lost, and checksums from the writer |
 | [many-tables](many-tables.md) | What 500 tables with a trickle and a view cost, and why this design cannot go under 360 requests a second |
+| [seal-once](seal-once.md) | Two chains of seals, files that need no merge, and the pacer |
 
 ## Reads
 
@@ -92,6 +96,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [scans-that-recover](scans-that-recover.md) | Scans that outlast a dead node and a store outage |
 | [sharing-a-scan](sharing-a-scan.md) | Sharing a large scan evenly among nodes |
 | [history-at-a-billion-rows](history-at-a-billion-rows.md) | Lookups and scans over two years of rows |
+| [two-read-paths](two-read-paths.md) | Why a trip became the general path's first round, and what is still written twice |
+| [decode-once](decode-once.md) | Why shared chunks of hot rows were not built, and what was cut instead |
 
 ## SQL
 
@@ -105,6 +111,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [duckdb-threads](duckdb-threads.md) | Why DuckDB gets no threads of its own |
 | [postgres-dialect](postgres-dialect.md) | How the PostgreSQL port gets its meanings, and what a real PostgreSQL showed |
 | [typed-parameters](typed-parameters.md) | How a parameter's type travels, and what JSON's numbers mean |
+| [split-by-key](split-by-key.md) | Filters through joins and windows, and blocks that run in parts on many nodes |
+| [primary-keys](primary-keys.md) | Where keys are resolved, and what that costs |
+| [delete](delete.md) | A DELETE as a schema version, and predicates that cannot fail |
 
 ## Views and search
 
@@ -141,6 +150,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [kafka-sink](kafka-sink.md) | Why the offset is in the bookmark, how gaps are told from loss, and the sink's speed |
 | [histograms-and-the-last-hour](histograms-and-the-last-hour.md) | Histograms, lag as a metric, and the console's history |
 | [text-ingest](text-ingest.md) | What JSON Lines, CSV and `COPY` cost to decode, and why a million rows for each CPU-second is still missed |
+| [load-speed](load-speed.md) | Typed Parquet, one pass, and why DuckDB does not read CSV |
 
 ## Testing
 

@@ -30,7 +30,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Upkeep | `system.failures` does not name a merge's silent upload. A node without replicas is never found cut off, so it stays a committer, and its merges count as lost until a detour is found | Reading |
 | Upkeep | Adding a dotted column to an upgraded table rewrites all its files from before 0.4.0, also those that never had it | Reading |
 | Disks | If over a third of the nodes lack room for a seal, nothing moves. Running queries and a merge's scratch files do not give way to a seal | Reading |
-| Links | Mirrors and trips take no detours. Over a broken link view reads and key lookups took up to 15 s, and none failed | Two runs |
+| Links | Mirrors take no detours. Over a broken link view reads and key lookups took up to 15 s, and none failed | Two runs |
 | Memory | With `query.long_concurrency` raised and the spill folder full, one of 16 paused cursors was refused with `OVERLOADED`. A task that goes on after a long pause fails with `UNAVAILABLE` if its rows have moved to files | Seen once; reading |
 | Memory | An index keeps nulls at their full width | Seen |
 | Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket. Each read of a view may hold back 64 MiB of unsaved rows that no budget counts; 32 such readers ended no node | Reading |
@@ -38,11 +38,15 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | PostgreSQL | A cancel just before pgJDBC's own Sync may be lost | Reading |
 | Refusals | `system.queries` gives `TIMEOUT` at a deadline of 2 s or less while a node is paused. `follow` refuses a filter over `* EXCLUDE` of a view, and `CASE WHEN count(*) > 0`, which are harmless | Seen |
 | Reads | While one node's disk is full, reads of views and indexes whose pieces it must fetch get `OVERLOADED` on every node. Another node could read those pieces | Seen in three of four full disks |
-| Log | No test reaches the branch of `Sequencer.judgeWritten` that settles a merged tenure by its record. Only an upgrade with over 40 takeovers in the log does | Reading |
 | Kafka | The sink stops, even with a dead-letter queue, if a record among those that create its table has a name that no column can have. A record with 1,500 new fields held its partition for over a minute | Seen |
-| Kafka | A token does not know the topic's ID, so under the old prefix it answers for the earlier topic of that name. A record that gives no row has no token until a later one does | Reading |
-| PostgreSQL | `VALUES` that mix a DECIMAL(38) with one of more places, a DOUBLE that an INSERT stores in a DECIMAL or TEXT column, and a list of over 100 rows with nulls after IN may differ from PostgreSQL | Reading |
+| Kafka | Without `topic_id`, a token is for the earlier topic of a name until a sink has seen the new one. A record that gives no row has no token until a later one does | Reading |
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
-| Reads | `TableSizes.exceeds` counts all hot rows whatever the start time, so a slow store's backlog can make a dashboard's query long. A trip that fetches a file holds up its other 63 reads. A key's `concurrent_queries` is checked only after planning | Reading |
+| PostgreSQL | A parameter with two different `numeric` uses, or cast to `numeric(12,2)[]`, is described as text, so asyncpg refuses a number for it. `unnest($1::numeric[])` refuses asyncpg's floats | Seen |
+| Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
+| Reads | Hubs and relays are still two mechanisms, and so are the page messages of scans and of pieces. A flood shares its queue with quiet callers of the same statement, whose median was 1.6 s | Reading; seen |
+| Split queries | Text and UUID keys split only by hashes, so each part reads all rows. Filters do not pass into UNION ALL. A slow node's part is not hedged | Reading |
+| Warm-up | It could replay peers' recent statements, keep backlog copies through a restart, and load all of a mirror's shards by one scan. The Python client does not prefer nodes that are ready | Reading |
+| Loading | One file goes to one partition, and one thread splits a CSV file into fields. The rule for totals refused 6 of 4,000 random small tables | Seen |
+| Reads | A key's `concurrent_queries` is checked only after planning | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
