@@ -10,8 +10,13 @@ It is stored as a predicate and a durable boundary, and applied by the readers t
 | A count in each cut. Tokens have room for one | Not built. It would have to travel in every leader's answer, watermark, join of cuts and PostgreSQL block, and Java clients of 0.4.0 do not know it |
 | Each DELETE makes a schema version with the same columns | Chosen. The version already travels all those ways, and restores already tell a lost version from a later one |
 
-A write's token names no version, so a cut made of such tokens got today's, and with it later DELETEs. `CountedDeletions` lowers it again. It cannot if
-columns have changed since and a token's row is later than the DELETE, which then counts.
+A write's token names no version, so a cut made of such tokens got today's, and with it later DELETEs. `CountedDeletions` lowers it again.
+
+| A DELETE counts at a write's token | Verdict |
+|---|---|
+| Only if the row is beyond its boundary and the columns have changed since, as the row may need them | Replaced. After INSERT 1, DELETE, INSERT 2, the last token showed rows 1 and 2, and after an ADD COLUMN only row 2 |
+| If the row is beyond its boundary | Chosen. Statements in sequence are exact. A write made while a DELETE runs has a token that counts it only once it holds |
+| If the token names its version | Exact in both cases, but it changes every acknowledgement. Not built |
 
 The price is a copy of the columns and a boundary for each DELETE in the controller's record. Their number is limited to 200.
 
@@ -20,6 +25,16 @@ The price is a copy of the columns and a boundary for each DELETE in the control
 Parameters, the clock and subqueries become constants. Columns go by field ID and are cast to the types that they had. A stored predicate must never
 fail, or the table could not be read again. One `TRY` around it is wrong: `text = 'unread' OR text::INTEGER = 4` holds in a WHERE, but is NULL if both sides are
 computed. So each operand of AND and OR has its own. The DELETE counts its rows both ways, and refuses if they differ.
+
+That was not enough. DuckDB turns `IN` with more than a few constants into a join, and computes its key outside every `TRY` and `CASE`. After a DELETE of `code::INTEGER IN (...)`, one later
+row with `'abc'` made reads of the table fail for good. Five of 85 conditions did so, when compared with a plain DuckDB.
+
+| Option | Result |
+|---|---|
+| `TRY` around the value | Misses the cast that DuckDB adds, as for `code IN (1, 3, ...)` |
+| No join: `list_contains`, or an element that is no constant | Tests every element: 2.5 to 2.9 s for 9,000 values and 300,000 rows. Ten such lists as joins took 1.4 s on 100,000 |
+| NULL where a `TRY` of comparing it with the list's type fails | DuckDB rewrites `id + 1` against 2 as `id` against 1, so the test missed an overflow |
+| That, with `TRY` around the value too | Chosen. A list that mixes numbers with a value cast to text is now refused |
 
 With a key, a DELETE marks only winners at its boundary. A window for each boundary would sort once for each DELETE. Boundaries only rise, so one window gives the first DELETE that saw a higher row.
 

@@ -5,7 +5,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
-import io.tidewater.core.schema.Column;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -41,21 +40,17 @@ final class CountedDeletions {
     }
 
     /**
-     * A write's token names no schema, so its cut was given today's. That must not bring later DELETEs with it. Only a row that
-     * came after one, and may need columns that have changed since, keeps it in.
+     * A write's token names no schema, so its cut was given today's. That must not bring later DELETEs with it. One stays only
+     * if a write came after its boundary.
      */
     private static Cut withoutUnnamed(Cut cut, TableDefinition table, List<Token> at) {
         int named = versionIn(at, table.id());
-        List<Column> columns = table.schema(cut.schemaVersion()).columns();
         return table.deletionsAt(cut).stream()
                 .filter(deletion -> deletion.schemaVersion() > named)
-                .filter(deletion ->
-                        table.schema(deletion.schemaVersion()).columns().equals(columns)
-                                || at.stream()
-                                        .flatMap(token -> token.marks().stream())
-                                        .allMatch(mark -> mark.tableId() != table.id()
-                                                || mark.position()
-                                                        <= deletion.boundary().get(mark.partition())))
+                .filter(deletion -> at.stream()
+                        .flatMap(token -> token.marks().stream())
+                        .filter(mark -> mark.tableId() == table.id())
+                        .allMatch(mark -> mark.position() <= deletion.boundary().get(mark.partition())))
                 .findFirst()
                 .map(deletion -> new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors()))
                 .orElse(cut);

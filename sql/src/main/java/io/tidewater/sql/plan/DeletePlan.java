@@ -17,6 +17,7 @@ import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
 import io.tidewater.sql.tree.SqlPrinter;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,10 +123,45 @@ public final class DeletePlan {
                     if (Exprs.isOperation(node, Operator.AND) || Exprs.isOperation(node, Operator.OR)) {
                         return node.mapChildren(Operator.TRY::of);
                     }
+                    if (node instanceof Expr.Operation(Operator operator, List<Expr> operands)
+                            && (operator == Operator.IN || operator == Operator.NOT_IN)) {
+                        return withGuardedValue(operator, operands.getFirst(), operands.subList(1, operands.size()));
+                    }
                     // TRY does not take it.
                     return Exprs.isCall(node, "error") ? Expr.Literal.NULL : node;
                 }),
                 "BOOLEAN"));
+    }
+
+    /**
+     * DuckDB turns a list of constants into a join, and computes its key for every row, outside any TRY. The key includes the cast
+     * to the list's type, so the value is made NULL wherever comparing it with that type would fail.
+     */
+    private static Expr withGuardedValue(Operator operator, Expr value, List<Expr> list) {
+        Expr key = value;
+        if (namesColumn(value) && list.stream().noneMatch(DeletePlan::namesColumn)) {
+            Map<Object, Expr> byType = new LinkedHashMap<>();
+            list.forEach(constant -> byType.putIfAbsent(typeKeyOf(constant), constant));
+            Expr ofListType = new Expr.Operation(Operator.COALESCE, List.copyOf(byType.values()));
+            Expr tried = Operator.TRY.of(value);
+            Expr fails = Operator.IS_NULL.of(Operator.TRY.of(Operator.DISTINCT_FROM.of(tried, ofListType)));
+            key = Operator.CASE.of(fails, Expr.Literal.NULL, tried);
+        }
+        return new Expr.Operation(
+                operator, Stream.concat(Stream.of(key), list.stream()).toList());
+    }
+
+    /** Constants with equal keys have the same type. */
+    private static Object typeKeyOf(Expr constant) {
+        return switch (constant) {
+            case Expr.Cast cast -> cast.type();
+            case Expr.Literal literal when literal.kind() == Expr.Literal.Kind.STRING -> literal.kind();
+            default -> constant;
+        };
+    }
+
+    private static boolean namesColumn(Expr expr) {
+        return expr.contains(Expr.Name.class::isInstance);
     }
 
     private Expr evaluate(Expr.Subquery subquery, Subqueries subqueries) {

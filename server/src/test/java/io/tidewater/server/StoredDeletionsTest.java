@@ -1,0 +1,113 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.InProcessCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.Query;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Token;
+import io.tidewater.server.sql.Answer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a DELETE means for the rows that are written after it. */
+class StoredDeletionsTest {
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        client = cluster.client().build();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "code::INTEGER IN (1, 3, 5, 7, 9, 11, 13)",
+                "code IN (NULL, 1, 3, 5, 7, 9, 11, 13)",
+                "code IN (NULL::INTEGER, 1::INTEGER, 3::INTEGER, 5::INTEGER, 7::INTEGER, 9::INTEGER, 11::INTEGER)",
+                "code NOT IN ('0', 2, 4, 6, 8, 10, 12)",
+                "id + 1 IN (FROM range(2, 40, 2))",
+                "make_date(2027, id, 1) IN ('2027-01-01', '2028-01-01', '2029-01-01', '2030-01-01', '2031-01-01', '2032-01-01')",
+                "(id, code::INTEGER) IN ((1, 1), (1, 2), (1, 3), (1, 4), (1, 5), (1, 6))",
+                "code::INTEGER > 0 AND code::INTEGER < 2"
+            })
+    void aLaterRowOnWhichTheConditionFailsLeavesTheTableReadable(String condition) {
+        String table = "codes_" + Integer.toHexString(condition.hashCode());
+        run(
+                "CREATE TABLE %s (id INTEGER, code TEXT) WITH (partitions = 1)".formatted(table),
+                "INSERT INTO %s VALUES (1, '1'), (2, '2'), (NULL, NULL)".formatted(table),
+                "DELETE FROM %s WHERE %s".formatted(table, condition),
+                "INSERT INTO %s VALUES (2147483647, 'none')".formatted(table));
+
+        assertThat(rows(Query.of("SELECT code FROM %s ORDER BY id".formatted(table))))
+                .isEqualTo("[[2], [none], [null]]");
+    }
+
+    @Test
+    void aWritesTokenCountsTheDeletesBeforeItWhateverComesLater() {
+        run("CREATE TABLE ordered (id INTEGER) WITH (partitions = 1)");
+        Token before = insert("ordered", 1);
+        run("DELETE FROM ordered");
+        Token after = insert("ordered", 2);
+
+        for (String later : new String[] {"SELECT 1", "ALTER TABLE ordered ADD note TEXT", "DELETE FROM ordered"}) {
+            run(later);
+            assertThat(rows(Query.of("SELECT id FROM ordered").at(before))).isEqualTo("[[1]]");
+            assertThat(rows(Query.of("SELECT id FROM ordered").at(after))).isEqualTo("[[2]]");
+        }
+    }
+
+    /** Both reads should agree, but a write's token does not say which DELETEs had taken effect. */
+    @Test
+    void expectedFailureTheTokenOfAWriteDuringADeleteCountsItOnceItHolds() {
+        run("CREATE TABLE raced (id INTEGER) WITH (partitions = 1)");
+        cluster.setStoreFaults("{\"down\": true}");
+        CompletableFuture<Void> delete;
+        Query atWrite;
+        try {
+            Token _ = insert("raced", 1);
+            delete = CompletableFuture.runAsync(() -> run("DELETE FROM raced"));
+            // It has its boundary once the second of its own queries has begun.
+            eventually(() -> rows(Query.of("SELECT count(*) > 2 FROM system.queries WHERE sql = 'DELETE FROM raced'"))
+                    .equals("[[true]]"));
+            atWrite = Query.of("FROM raced ORDER BY id").at(insert("raced", 2));
+            assertThat(rows(atWrite)).isEqualTo("[[1], [2]]");
+        } finally {
+            cluster.setStoreFaults("{}");
+        }
+        delete.join();
+
+        assertThat(rows(atWrite)).isEqualTo("[[2]]");
+    }
+
+    private static Token insert(String table, int id) {
+        return Token.parse(cluster.sql(0, "INSERT INTO %s VALUES (%d)".formatted(table, id))
+                .get("token")
+                .asText());
+    }
+
+    private static void run(String... statements) {
+        Stream.of(statements).forEach(client::query);
+    }
+
+    private static String rows(Query query) {
+        return Answer.of(client.query(query)).rows().toString();
+    }
+}
