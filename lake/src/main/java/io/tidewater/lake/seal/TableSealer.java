@@ -436,7 +436,7 @@ public final class TableSealer implements AutoCloseable {
     private Form formOf(long bytes, boolean isQuick, ClusterState state) {
         LakeSettings settings = services.settings();
         // Frequent files stay unsplit, since only those count toward the limit on unmerged ones.
-        if (isQuick || bytes < settings.quickSealBytes() / 2) {
+        if (isQuick || bytes < settings.quickSealBytes() * 5 / 4) {
             return Form.ONE_FILE;
         }
         // Scans of merged files pass over a writer that takes no queries, and so would miss its cache.

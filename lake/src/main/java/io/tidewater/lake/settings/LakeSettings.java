@@ -20,10 +20,14 @@ public record LakeSettings(
     private static final long MIN_TARGET_BYTES = 1 << 20;
     private static final long QUICK_SEAL_BYTES = 64 << 20;
 
-    private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
-            "seal.max_bytes",
-            "384MiB",
-            "A node seals a table's rows once it leads this much of them. Unless it is set, at most a quarter of the heap, or 64 MiB if that is more.");
+    /**
+     * At 384 MiB most rows of a fast stream skip a merge, which saves about a tenth of all CPU. But the log then cycles through three times
+     * the disk space, and writes stalled for seconds on a shared virtual disk. Raise it where the log has a fast disk of its own. See
+     * journal/seal-once.md.
+     */
+    private static final Setting<Long> SEAL_MAX_BYTES =
+            Setting.bytes("seal.max_bytes", "64MiB", "A node seals a table's rows once it leads this much of them.");
+
     private static final Setting<Long> SEAL_INTERVAL = Setting.millis(
             "seal.interval",
             "15s",
@@ -84,10 +88,7 @@ public record LakeSettings(
     /** A merge holds its inputs in the file cache, so a small cache lowers the target size. */
     public static LakeSettings of(Settings settings, long cacheBytes) {
         return new LakeSettings(
-                settings.has(SEAL_MAX_BYTES)
-                        ? settings.get(SEAL_MAX_BYTES)
-                        : Math.clamp(
-                                Runtime.getRuntime().maxMemory() / 4, QUICK_SEAL_BYTES, settings.get(SEAL_MAX_BYTES)),
+                settings.get(SEAL_MAX_BYTES),
                 settings.get(SEAL_INTERVAL),
                 settings.get(SEAL_GAP),
                 settings.has(MANIFEST_CACHE)
