@@ -38,12 +38,20 @@ LOG_BUGS = {
     "lost-token-passes": ("Sequencer", "replica.survived(position)", "true"),
     "trim-before-snapshot-is-synced": ("Trimmer", "wal.synced() < releasedAt", "false"),
     "recycle-under-a-pin": ("FilePool", "segment.isPinned()", "false"),
-    "checksum-without-segment": ("Segment", "^ header.number() ^ header.salt()", ""),
+    "checksum-without-segment": ("Segment", "header.number() ^ header.salt()", "0"),
     "trust-pages-after-failed-fsync": (
         "Wal",
         "ByteBuffer.allocate(Segment.ENTRY_HEADER_BYTES)",
         "ByteBuffer.allocate(0)",
     ),
+    "failed-block-acknowledged": ("Upstream", "not taken. newSession(); return;", "not taken.\n"),
+    "blocks-outlive-session": ("Feed", "liveAfter = 0; liveThrough = 0;", ""),
+    "offset-covers-next-block": ("LiveBlocks", "pushOffset < streamOffset", "pushOffset <= streamOffset"),
+    "offset-covers-catch-up": ("Feed", "number > liveAfter", "true"),
+    "block-without-comparing": ("Upstream", "!replica.isFollowedBy(record)", "false"),
+    "truncation-keeps-heads": ("Replica", "heads.clear(); uncommittedBytes", "uncommittedBytes"),
+    "discard-keeps-heads": ("Replica", "heads.clear(); ledger", "ledger"),
+    "commit-before-flush": ("Replica", "wal.flushThrough(index.location(through), index.sizeBytes(through));", ""),
     "no-admission": ("Admission", "own > allowed || followers > allowed", "false"),
 }
 VOUCHING_BUGS = {
