@@ -77,13 +77,15 @@ class BudgetTest {
         do {
             scene.write(0, 100, Level.REPLICATED);
             scene.scheduler.runFor(500);
+            // An unsealed write is kept beside the window, and must not be taken for a part of it.
+            scene.until(() -> scene.world.nodes.stream()
+                    .allMatch(node -> node.log().load().backlogBytes() == 0));
             rowsWritten += 100;
             rowsKeptAnyway = hasFirstRow.test(2) ? rowsWritten : rowsKeptAnyway;
         } while (hasFirstRow.test(1) && rowsWritten < 100 * rowsKeptAnyway);
 
         // The log may keep three times the window and a segment, which is within half of the budget.
-        // One write can be unsealed beside those, and does not count three times.
-        assertThat(rowsWritten).isBetween(3 * (rowsKeptAnyway - 100), 8 * rowsKeptAnyway);
+        assertThat(rowsWritten).isBetween(3 * rowsKeptAnyway, 8 * rowsKeptAnyway);
     }
 
     @Test
