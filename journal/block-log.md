@@ -86,4 +86,6 @@ Each ran against the first 300 seeds of `Simulation`, and of `VouchingSimulation
 | A summary overlooks them | No seed: an earlier call had indexed them, and the runs were identical |
 | A block's record of a fenced epoch is skipped, or taken | No seed, and the runs were identical. Another node's fence has ended the session by then, and after its own the leader waits for nothing |
 
+**The heads' array kept its largest size** until its partition was idle and durable. A follower that catches up fills it in every partition, to about 100 KB each, outside any budget. Now a commit shrinks it.
+
 **Wrong guess.** That a request would be much cheaper on a loop that finds 30 at a time than on one that finds 10. It fell by about a tenth: most of it is the kernel's TCP.

@@ -19,6 +19,9 @@ final class RecentHeads {
     /** Beyond this, as while no quorum answers, records are read back from the log instead. */
     private static final int MAX_BYTES = 64 << 10;
 
+    /** What a follower needs between two commits while it keeps up. */
+    private static final int USUAL_BYTES = 8 << 10;
+
     private static final int PREFIX_BYTES = 16;
     private static final byte[] NONE = {};
 
@@ -38,6 +41,10 @@ final class RecentHeads {
 
     int unindexed() {
         return unindexed;
+    }
+
+    int heapBytes() {
+        return bytes.length;
     }
 
     boolean isEmpty() {
@@ -91,6 +98,14 @@ final class RecentHeads {
         return head;
     }
 
+    /** Gives back what a burst took. A node that catches up has one in each of its partitions. */
+    void shrink() {
+        int keptBytes = end - first;
+        if (bytes.length > Math.max(USUAL_BYTES, 8 * keptBytes)) {
+            moveTo(new byte[2 * keptBytes]);
+        }
+    }
+
     void clear() {
         bytes = NONE;
         first = 0;
@@ -109,7 +124,11 @@ final class RecentHeads {
         if (keptBytes > 0 && end + addedBytes <= bytes.length) {
             return;
         }
-        byte[] next = 2 * keptBytes + addedBytes <= bytes.length ? bytes : new byte[2 * (keptBytes + addedBytes)];
+        moveTo(2 * keptBytes + addedBytes <= bytes.length ? bytes : new byte[2 * (keptBytes + addedBytes)]);
+    }
+
+    private void moveTo(byte[] next) {
+        int keptBytes = end - first;
         System.arraycopy(bytes, first, next, 0, keptBytes);
         bytes = next;
         firstUnindexed -= first;

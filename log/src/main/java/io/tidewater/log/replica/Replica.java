@@ -36,8 +36,8 @@ public final class Replica {
     private final Wal wal;
     private final Backlog.Share share;
     private final ProducerBudget budget;
-    private final RecentHeads heads = new RecentHeads();
 
+    final RecentHeads heads = new RecentHeads();
     RecordIndex index;
     long durable;
     long committed;
@@ -314,6 +314,7 @@ public final class Replica {
                 ledger.apply(record, wal.incarnation());
             }
         }
+        heads.shrink();
         synchronized (this) {
             committed = through;
         }

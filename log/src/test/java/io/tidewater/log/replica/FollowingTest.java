@@ -48,6 +48,18 @@ class FollowingTest {
     }
 
     @Test
+    void aFollowerThatHasCaughtUpGivesBackTheHeapThatItTook() {
+        follower.follow(leader.write(2_000));
+
+        follower.replica.commit(follower.replica.lastNumber() - 2);
+
+        assertThat(follower.replica.heads.heapBytes()).isLessThan(1 << 10);
+        assertThat(follower.follow(leader.write(1))).isTrue();
+        follower.replica.commit(follower.replica.lastNumber());
+        assertThat(follower.replica.copyOfProducer("p").nextSequence()).isEqualTo(2_001);
+    }
+
+    @Test
     void aRecordThatIsDamagedInABlockIsNotTaken() {
         Block block = leader.write(2);
         block.entries().set(ValueLayout.JAVA_BYTE, block.entries().byteSize() - 1, (byte) 7);
