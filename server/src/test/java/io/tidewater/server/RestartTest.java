@@ -86,6 +86,32 @@ class RestartTest {
         }
     }
 
+    /** A node saves a table's version less often than a manifest, so after a crash its disk has an older one, or none. */
+    @Test
+    void aViewGoesOnFromACopyThatIsNewerThanTheSavedCatalog() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("view.save_interval", "100ms"))) {
+            cluster.createTable(0, "t (k INTEGER) WITH (partitions = 6)");
+            cluster.sql(0, "CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n FROM t GROUP BY 1");
+            cluster.write(0, "t", "level=durable", "{\"k\":1}").ok();
+            eventually(() -> hasCopyThatNamesAPiece(directory.resolve("n1").resolve("manifests")));
+            cluster.setStoreFaults("{\"down\": true}");
+
+            IntStream.range(0, InProcessCluster.NODES).parallel().forEach(cluster::stop);
+            for (int node = 0; node < InProcessCluster.NODES; node++) {
+                PracticeCluster.erase(directory.resolve("n" + (node + 1)).resolve("catalog"));
+                cluster.start(node);
+            }
+            IntStream.range(0, InProcessCluster.NODES).forEach(cluster::awaitServing);
+            String token =
+                    cluster.write(0, "t", "", "{\"k\":1}").ok().get("token").asText();
+
+            cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "view:v", "timeout_ms", 15_000))
+                    .ok();
+            cluster.setStoreFaults("{}");
+            assertThat(cluster.sql(0, "SELECT k, n FROM v").get("rows")).hasToString("[[1,2]]");
+        }
+    }
+
     private static boolean hasCopyThatNamesAPiece(Path folder) {
         try (Stream<Path> files = Files.list(folder)) {
             Optional<Path> copy = files.filter(file -> !file.endsWith("next")).findAny();

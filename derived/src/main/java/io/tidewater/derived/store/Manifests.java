@@ -116,11 +116,12 @@ public final class Manifests implements AutoCloseable {
         }
     }
 
-    /** The copy on this node's disk, if the table has its rows. Otherwise some node's, which is another at the next attempt. */
+    /**
+     * The copy on this node's disk, or else some node's, which is another at the next attempt. A copy was in use in this history, so
+     * the table has its rows, even if the version of the table that this node has saved is too old to show them.
+     */
     private Manifest loadWithoutStore(Deadline deadline) {
-        Optional<Manifest> own = files.read(id)
-                .filter(manifest ->
-                        manifest.version() == 0 || catalog.isDurable(id.tableId(), manifest.boundary(), deadline));
+        Optional<Manifest> own = files.read(id);
         if (own.isPresent()) {
             return log.learn(ManifestLog.News.of(own.get()));
         }
