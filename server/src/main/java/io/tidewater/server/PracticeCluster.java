@@ -45,7 +45,7 @@ public final class PracticeCluster implements AutoCloseable {
     private PracticeCluster(Path folder, Interposer interposer) throws IOException {
         this.folder = folder;
         this.interposer = interposer;
-        store = StoreServer.start(StoreServer.Options.onLoopback(folder.resolve("store"), 0, "warm_up", secret));
+        store = StoreServer.startPrivate(StoreServer.Options.onLoopback(folder.resolve("store"), 0, "warm_up", secret));
     }
 
     /** For a process without a node, whose classes and profiles are being recorded. */

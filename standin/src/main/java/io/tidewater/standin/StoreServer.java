@@ -52,7 +52,7 @@ public final class StoreServer implements AutoCloseable {
     private final Bucket bucket;
     private final HttpServer server;
 
-    private StoreServer(Options options) throws IOException {
+    private StoreServer(Options options, boolean hasControls) throws IOException {
         bucket = new Bucket(options.directory());
         try {
             server = HttpServer.create(options.address(), CONNECTION_BACKLOG);
@@ -65,15 +65,22 @@ public final class StoreServer implements AutoCloseable {
         server.createContext(
                 "/",
                 new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, counts, executor));
-        ControlHandler control = new ControlHandler(link, counts, options);
-        server.createContext("/_faults", control);
-        server.createContext("/_requests", control);
+        if (hasControls) {
+            ControlHandler control = new ControlHandler(link, counts, options);
+            server.createContext("/_faults", control);
+            server.createContext("/_requests", control);
+        }
         server.start();
     }
 
     /** Returns once it serves. */
     public static StoreServer start(Options options) throws IOException {
-        return new StoreServer(options);
+        return new StoreServer(options, true);
+    }
+
+    /** Without {@code /_faults} and {@code /_requests}, which on loopback are open to every user of the machine. */
+    public static StoreServer startPrivate(Options options) throws IOException {
+        return new StoreServer(options, false);
     }
 
     public String url() {

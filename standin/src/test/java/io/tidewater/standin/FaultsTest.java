@@ -106,6 +106,15 @@ class FaultsTest extends StoreFixture {
     }
 
     @Test
+    void aPrivateStoreAnswersNothingWithoutItsKey() throws IOException {
+        server.close();
+        server = StoreServer.startPrivate(options());
+
+        assertThat(send("PUT /_faults", LOOPBACK, "{}")).startsWith("HTTP/1.1 403");
+        assertThat(send("GET /_requests", LOOPBACK, "")).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
     void requestsAreCountedByVerbAndShapeOfKey() throws IOException {
         put("tables/00ff/data/ab/01-2c_0-n1.parquet", "x");
         put("tables/0100/data/07/02-3d_1-n2.parquet", "y");
