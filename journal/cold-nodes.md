@@ -28,6 +28,9 @@ Local clusters start by the hundred, so `up` warms only a node that joins under 
 Owners and hubs are not listed in the controller's state. It has one duty for each member, from which they follow, and takes the query role from a member that is off duty. Scans, merges, second copies and the Java clients of
 release 0.4.0 already went by that role.
 
+Two gaps showed on running nodes. A table that was made during a warm-up gave the cold node its full share of leaders, so each partition is now led by the first node of its window that is on duty.
+And the private store took `PUT /_faults` from any user of the machine, so it now has no such path.
+
 ## The second cause was not coldness
 
 With the warm-up alone, `bench/scenes restart` still lost 86,196 reads. The threads' CPU showed why: file reads took 160% of a core on one node and 60% on the others. A merge goes to the node that has most of its inputs, so one node ends with

@@ -24,6 +24,8 @@ Healthy nodes answered in 0.4 to 0.9 ms on a busy machine, and the starved one i
 
 **Flapping.** A node under a quota may be prompt as soon as it has no work. So it must be prompt for 15 s, and twice as long after each relapse. In the simulation such a node is tried five times in eight minutes.
 
+At first it also had to stay below half of the limit. A node that is 10 ms from the others then never came back from one slow spell. The doubling alone bounds the flapping, so both ways now have one limit.
+
 ## Left
 
 - A node whose socket thread is prompt while its workers starve is not found. Real-time priority beside busy loops may do that; it was not run.

@@ -66,7 +66,7 @@ final class Outliers {
             Standing standing = entry.getValue();
             Integer micros = times.get(entry.getKey());
             long forMillis = nowMillis - standing.agreedAtMillis;
-            if (micros == null || (standing.slow ? micros >= limitMicros / 2 : micros < limitMicros || !fewAreLate)) {
+            if (micros == null || (standing.slow ? micros >= limitMicros : micros < limitMicros || !fewAreLate)) {
                 standing.agreedAtMillis = nowMillis;
             } else if (standing.slow && forMillis >= FIRST_PROBATION_MILLIS << standing.relapses) {
                 standing.slow = false;

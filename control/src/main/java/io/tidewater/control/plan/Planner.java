@@ -50,11 +50,17 @@ public final class Planner {
         crew.maintain(growing);
     }
 
-    /** Deals a new table's partitions around the ring. What does not divide evenly goes to those who lead least. */
+    /**
+     * Deals a new table's partitions around the ring. What does not divide evenly goes to those who lead least. Each is led by
+     * the first of its window that is on duty.
+     */
     public void placeTable(TableDefinition table) {
         Map<String, Integer> led = Failover.countLeaderships(draft);
         List<List<String>> windows = Ring.windows(draft.ring(), nodes).stream()
                 .sorted(Comparator.comparing(window -> led.getOrDefault(window.getFirst(), 0)))
+                .map(window -> window.stream()
+                        .sorted(Comparator.comparing(nodeId -> !nodes.isOnDuty(nodeId)))
+                        .toList())
                 .toList();
         draft.addTable(
                 table,

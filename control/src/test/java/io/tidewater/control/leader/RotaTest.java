@@ -45,6 +45,23 @@ class RotaTest {
     }
 
     @Test
+    void aColdNodeLeadsNothingOfANewTableUntilItIsWarm() {
+        Simulation cluster = new Simulation(1, 5, 0, _ -> Set.of(Member.Role.INGEST, Member.Role.QUERY));
+        cluster.run(5_000);
+        restartCold(cluster, "n4");
+        cluster.run(5_000);
+        Placements.createTables(cluster, 60);
+        cluster.run(5_000);
+        assertRelieved(cluster, "n4");
+        List<Set<String>> replicas = replicaSets(cluster);
+
+        cluster.nodes.get("n4").link.setCold(false);
+        cluster.settle();
+        Placements.assertEven(cluster, 5);
+        assertThat(replicaSets(cluster)).isEqualTo(replicas);
+    }
+
+    @Test
     void coldNodesServeAtOnceIfTooFewAreWarm() {
         Simulation cluster = withTable(3);
         restartCold(cluster, "n2");
@@ -136,6 +153,26 @@ class RotaTest {
                     "it is tried again", 700_000, () -> withDuty(cluster, ON).contains("n4"));
         }
         assertThat(trials).isEqualTo(5);
+    }
+
+    @Test
+    void aFarNodeThatWasSlowComesBackOnceItAnswersAsBefore() {
+        Simulation cluster = withTable(3);
+        ToIntBiFunction<String, String> far = (from, to) -> List.of(from, to).contains("n2") ? 10_000 : 500;
+        measure(cluster, far);
+        cluster.run(20_000);
+        assertThat(withDuty(cluster, ON)).hasSize(3);
+        starve(cluster, "n2");
+        cluster.runUntil("it is slow", 6_000, () -> withDuty(cluster, SLOW).contains("n2"));
+
+        measure(cluster, far);
+        cluster.runUntil("it has its share", 40_000, () -> led(cluster, "n2") == 20);
+    }
+
+    private static List<Set<String>> replicaSets(Simulation cluster) {
+        return cluster.assignments()
+                .map(assignment -> Set.copyOf(assignment.replicas()))
+                .toList();
     }
 
     private static Simulation withTable(int size) {
