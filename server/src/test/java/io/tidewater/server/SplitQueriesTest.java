@@ -98,6 +98,45 @@ class SplitQueriesTest {
     }
 
     @Test
+    void aKeyIsCountedOnceThoughSeveralPartialRowsHaveIt() throws SQLException {
+        assertPlainAnswers(
+                "SELECT count(DISTINCT k), count(DISTINCT n) FROM large",
+                "SELECT m.n, count(DISTINCT l.k), sum(DISTINCT l.n) FROM large l JOIN medium m USING (k) GROUP BY 1",
+                "SELECT l.n, count(DISTINCT l.k) FROM large l LEFT JOIN medium m USING (k) GROUP BY ROLLUP (l.n)");
+    }
+
+    @Test
+    void aMergedColumnComesBeforeAnotherOfItsName() throws SQLException {
+        assertPlainAnswers(
+                "SELECT count(*) FROM tiny a JOIN medium b USING (k) JOIN large c ON k < 90 AND c.n = a.n",
+                "SELECT count(*) FROM tiny a SEMI JOIN medium b USING (k) JOIN large c ON k < 90 AND c.n = a.n",
+                "SELECT count(*) FROM large c JOIN (tiny a JOIN medium b USING (k)) ON k < 90 AND c.n = a.n",
+                "SELECT count(*) FROM (SELECT k FROM medium) a NATURAL JOIN timed b, large c WHERE k = 7",
+                "SELECT k, count(*) FROM (VALUES (7), (8)) a(k) JOIN (VALUES (7)) b(k) USING (k), large c GROUP BY k");
+    }
+
+    @Test
+    void aPositionalItemTakesItsColumnsName() throws SQLException {
+        assertPlainAnswers(
+                "SELECT count(*) FROM (SELECT #3, k AS n FROM large) WHERE n = 7",
+                "SELECT count(*) FROM (SELECT #3, k AS n FROM large) x JOIN medium m USING (n) WHERE m.n = 7");
+    }
+
+    @Test
+    void rowsKeepTheOrderOfADistinctOn() throws SQLException {
+        String latest = "(SELECT DISTINCT ON (k) k, n FROM large ORDER BY k DESC, n)";
+        assertPlainAnswers("FROM " + latest + " LIMIT 7", "WITH c AS " + latest + " FROM (FROM c WHERE n > 2) LIMIT 7");
+        assertThat(explain("FROM " + latest)).contains("by ranges of");
+    }
+
+    @Test
+    void aRecursiveStepReadsALargeTable() throws SQLException {
+        assertPlainAnswers(
+                "WITH RECURSIVE r AS (SELECT k, g, 0 AS depth FROM tiny UNION ALL"
+                        + " SELECT l.k, l.g, depth + 1 FROM r JOIN large l ON l.k = r.g WHERE depth < 2) SELECT count(*) FROM r");
+    }
+
+    @Test
     void oneCustomersBillIsALookup() throws SQLException {
         String latest = "SELECT * FROM large QUALIFY row_number() OVER (PARTITION BY k, g ORDER BY n) = 1";
         run("CREATE VIEW latest AS " + latest);
@@ -202,6 +241,12 @@ class SplitQueriesTest {
 
     private static String rows(Query query) {
         return Answer.of(client.query(query)).rows().toString();
+    }
+
+    private static void assertPlainAnswers(String... queries) throws SQLException {
+        for (String sql : queries) {
+            assertThat(difference(sql)).as(sql).isEmpty();
+        }
     }
 
     private static Optional<String> difference(String sql) throws SQLException {

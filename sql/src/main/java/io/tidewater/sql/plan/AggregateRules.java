@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** For each aggregate that can be split: its states, how they merge, and how they give its value. */
 final class AggregateRules {
@@ -50,16 +49,18 @@ final class AggregateRules {
         return Partials.column(extras.getLast().name());
     }
 
-    /** Adds the aggregate's states, and returns its value over the merged ones, in DuckDB's own type for it. */
-    Expr split(Call call, Predicate<Expr> isDivided) {
+    /**
+     * Adds the aggregate's states, and returns its value over the merged ones, in DuckDB's own type for it.
+     *
+     * @param addsUp if it has DISTINCT, whether it is a count in which no two partial rows of a group have the same value
+     */
+    Expr split(Call call, boolean addsUp) {
         NotPushable.unless(
                 call.orderBy().isEmpty()
                         && call.arguments().stream()
                                 .allMatch(argument -> argument.name().isEmpty()),
                 "an aggregate cannot have ORDER BY or named arguments");
         ResultColumn type = typeOf.apply(call);
-        boolean addsUp =
-                call.name().equals("count") && call.arguments().size() == 1 && isDivided.test(call.argument(0));
         Expr value = call.distinct() && !addsUp ? distinct(call) : plain(call, type);
         return Cast.of(value, type.sqlType());
     }

@@ -84,7 +84,15 @@ final class Aggregation {
         Function<Expr, ResultColumn> typeOf = expr -> Objects.requireNonNull(types.get(expr));
         extremes = new ArgExtremes(partials, select.from(), typeOf);
         rules = new AggregateRules(partials, extremes, typeOf);
-        calls.forEach(call -> overMerged.put(call, rules.split(call, isDivided)));
+        // With grouping sets or any other DISTINCT, one subset gives a group several partial rows, and a value may be
+        // in each.
+        boolean addsUp = groupBy.isPlain()
+                && calls.stream()
+                        .filter(Expr.Call::distinct)
+                        .allMatch(call -> call.name().equals("count")
+                                && call.arguments().size() == 1
+                                && isDivided.test(call.argument(0)));
+        calls.forEach(call -> overMerged.put(call, rules.split(call, addsUp)));
         if (!partials.hasStates() && written.keys().isEmpty()) {
             rules.count(Expr.Call.of("count_star"));
         }

@@ -110,7 +110,10 @@ public final class Alternatives {
                 && (facts.sources.size() < 2
                         || (statement.limit().count() != null
                                 && statement.orderBy().isEmpty()));
-        if (streams || statement.allNodes().anyMatch(Expr.Collate.class::isInstance)) {
+        // DuckDB hangs, and cannot be interrupted, if a recursive step reads a table in place.
+        boolean recurses =
+                statement.blocks().flatMap(block -> block.ctes().stream()).anyMatch(Query.Cte::recursive);
+        if (streams || recurses || statement.allNodes().anyMatch(Expr.Collate.class::isInstance)) {
             return Optional.empty();
         }
         Search search = new Search(costs, arguments, deadline);
@@ -189,7 +192,7 @@ public final class Alternatives {
 
         private Optional<Query> split(Query query, List<Query.Cte> outer, boolean isClosed) {
             KeyFlow.Block block = flow.block(query);
-            if (block == null || (!isClosed && namesItemInQualify(block.names()))) {
+            if (block == null || passesOrderOn(block) || (!isClosed && namesItemInQualify(block.names()))) {
                 return Optional.empty();
             }
             Map<Split.Option, Boolean> areWhole = new LinkedHashMap<>();
@@ -226,6 +229,15 @@ public final class Alternatives {
                 return Optional.empty();
             }
         }
+    }
+
+    /** Whether its rows may come in the order of a subquery's, which parts would lose. That subquery can still be split. */
+    private static boolean passesOrderOn(KeyFlow.Block block) {
+        BlockNames names = block.names();
+        return block.filtered().facts().sorts
+                && names.block().orderBy().isEmpty()
+                && names.keySets().isEmpty()
+                && !(names.select().from() instanceof Relation.Join);
     }
 
     /** There a column of an enclosing block would come first. */

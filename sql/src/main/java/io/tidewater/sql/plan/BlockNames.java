@@ -55,7 +55,7 @@ record BlockNames(
                     && item.name().isEmpty()
                     && from.shownBy(star).isPresent()) {
                 shown.addAll(from.shownBy(star).orElseThrow());
-            } else if (mayBeSeveralColumns(item)) {
+            } else if (hasUnknownNames(item)) {
                 return Fields.UNKNOWN;
             } else {
                 shown.add(from.find(item.value()).orElse(Field.computed("")).as("", item.columnName()));
@@ -107,6 +107,11 @@ record BlockNames(
                                 || (Identifiers.same(item.columnName(), path.getFirst())
                                         && !from.find(item.value()).equals(column)));
         return isInDoubt ? Stream.empty() : column.stream();
+    }
+
+    /** Whether it gives names that its text does not show, which could be those of later items. {@code #2} has its column's. */
+    static boolean hasUnknownNames(Item item) {
+        return mayBeSeveralColumns(item) || item.value() instanceof Expr.Positional;
     }
 
     static boolean mayBeSeveralColumns(Item item) {

@@ -27,6 +27,7 @@ final class Facts {
     boolean holdsRows;
 
     boolean groups;
+    boolean sorts;
 
     void add(Facts other) {
         sources.addAll(other.sources);
@@ -34,6 +35,7 @@ final class Facts {
         links.addAll(other.links);
         holdsRows |= other.holdsRows;
         groups |= other.groups;
+        sorts |= other.sorts;
     }
 
     void forbidSplitting() {

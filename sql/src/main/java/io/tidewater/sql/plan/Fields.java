@@ -112,9 +112,16 @@ record Fields(List<Field> all, Set<String> relations, boolean isComplete) {
                 : Field.computed(name);
     }
 
-    /** DuckDB has refused a statement in which an unknown column has the name too. */
+    /** In a join's ON, where a bare name may mean a column that USING has merged within the other side. */
+    Optional<Field> findBeside(Fields other, Expr expr) {
+        return expr instanceof Expr.Name(List<String> path) && path.size() == 1 && other.mayKnow(path.getFirst())
+                ? Optional.empty()
+                : find(expr);
+    }
+
+    /** A column that USING has merged comes before any other of its name, and it could be among the unknown ones. */
     Optional<Field> find(Expr expr) {
-        if (!(expr instanceof Expr.Name(List<String> path)) || path.size() > 2) {
+        if (!(expr instanceof Expr.Name(List<String> path)) || path.size() > 2 || (path.size() == 1 && !isComplete)) {
             return Optional.empty();
         }
         String name = Identifiers.fold(path.getLast());

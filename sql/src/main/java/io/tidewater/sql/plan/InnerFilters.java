@@ -147,7 +147,7 @@ final class InnerFilters {
             return scope.resolveAll(Expr.Name.of(wanted));
         }
         if (!Scope.keepTheirNames(inner.items().stream().map(Item::columnName).toList())
-                || inner.items().stream().anyMatch(item -> item.value().contains(Expr.Star.class::isInstance))) {
+                || inner.items().stream().anyMatch(BlockNames::hasUnknownNames)) {
             return Optional.empty();
         }
         return inner.items().stream()

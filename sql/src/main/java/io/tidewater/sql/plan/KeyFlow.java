@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +151,9 @@ final class KeyFlow {
         };
         found.add(rows.facts());
         rows = new Rows(rows.fields(), rows.divisors(), found);
-        // A reader may count on a subquery's order, unless that serves DISTINCT ON.
+        found.sorts |= !block.orderBy().isEmpty();
+        // A reader may count on a subquery's order. If that serves DISTINCT ON, one that joins or groups is taken not
+        // to.
         boolean isSorted = !block.orderBy().isEmpty()
                 && !(block.body() instanceof Select select
                         && select.distinctOn() != null
@@ -166,7 +169,7 @@ final class KeyFlow {
         BlockNames names = new BlockNames(block, select, from.fields(), outer);
         for (Expr condition : Exprs.conjuncts(select.where())) {
             addSubqueries(condition, names, from.facts());
-            addComparison(condition, from.fields());
+            addComparison(condition, from.fields()::find);
             linkInWhere(condition, names, from.facts());
         }
 
@@ -215,11 +218,11 @@ final class KeyFlow {
                         found.add(query(subquery.query(), names, true).facts()));
     }
 
-    private void addComparison(Expr condition, Fields fields) {
+    private void addComparison(Expr condition, Function<Expr, Optional<Field>> fields) {
         condition
                 .nodes(Expr.Name.class)
                 .findFirst()
-                .flatMap(fields::find)
+                .flatMap(fields)
                 .filter(Field::isFilterable)
                 .map(Field::origin)
                 .filter(origin -> !Conditions.find(List.of(condition), _ -> Optional.of(origin.column()))
@@ -340,25 +343,29 @@ final class KeyFlow {
         boolean dropsLeft =
                 type == Relation.Join.Type.INNER || type == Relation.Join.Type.RIGHT || type == Relation.Join.Type.SEMI;
         boolean dropsRight = type != Relation.Join.Type.RIGHT && type != Relation.Join.Type.FULL;
-        BiConsumer<Expr, Expr> equate = (ofLeft, ofRight) -> {
+        BiConsumer<Optional<Field>, Optional<Field>> equate = (ofLeft, ofRight) -> {
             if (dropsRight) {
-                found.link(left.fields().find(ofLeft), right.fields().find(ofRight));
+                found.link(ofLeft, ofRight);
             }
             if (dropsLeft) {
-                found.link(right.fields().find(ofRight), left.fields().find(ofLeft));
+                found.link(ofRight, ofLeft);
             }
         };
         // The last column of an ASOF join's USING is its inequality.
         join.using().stream()
                 .limit(Math.max(0, join.using().size() - (isAsOf ? 1 : 0)))
-                .forEach(name -> equate.accept(Expr.Name.of(name), Expr.Name.of(name)));
+                .map(Expr.Name::of)
+                .forEach(name ->
+                        equate.accept(left.fields().find(name), right.fields().find(name)));
+        Function<Expr, Optional<Field>> onLeft = name -> left.fields().findBeside(right.fields(), name);
+        Function<Expr, Optional<Field>> onRight = name -> right.fields().findBeside(left.fields(), name);
         for (Expr condition : Exprs.conjuncts(join.on())) {
-            forBothSides(condition, equate);
+            forBothSides(condition, (one, other) -> equate.accept(onLeft.apply(one), onRight.apply(other)));
             if (dropsLeft && !isAsOf) {
-                addComparison(condition, left.fields());
+                addComparison(condition, onLeft);
             }
             if (dropsRight && !isAsOf) {
-                addComparison(condition, right.fields());
+                addComparison(condition, onRight);
             }
         }
         if (isAsOf) {
