@@ -55,3 +55,14 @@ The first guess was that `TRY` was slow, but in a plain DuckDB the same statemen
 stored rows by their 16 partitions; the plan was not looked at. Writing each test with AND in place of a nested CASE gained nothing (16,890).
 
 Each DELETE adds about 30 ns a row, and one is enough to end a table's mirrors. Folding DELETEs into bitmaps for each file, and subtracting them from views, is still to do.
+
+Those timings predate a second barrier in `DeadRows.select`. Without it DuckDB pushed the last filter down, and copied the test of every boundary into every predicate, so planning
+was quadratic. Wall time on a busy machine, for `count(*)` of 100,000 rows without a key:
+
+| | Without | With |
+|---|---|---|
+| 40 DELETEs, each of a list of ten values | 4.3 s | 0.34 s |
+| 200 of one value, in a plain DuckDB | 4.0 s | 0.21 s |
+
+Each list is a join, and many still cost more than their share. On 3,000 rows, 100 such DELETEs take 1 s a read and 180 take 5 s, and two such reads at once can get `OVERLOADED` on 2 GiB nodes.
+In a plain DuckDB, 200 took 4.5 s as lists and 0.6 s as ORs, so short lists should become ORs. That is not built.
