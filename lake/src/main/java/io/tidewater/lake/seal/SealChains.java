@@ -44,7 +44,6 @@ public final class SealChains {
     private boolean hurriesAll;
 
     private long lastNewMillis;
-    private long seenLosses;
 
     public SealChains(LakeSettings settings, long nowMillis) {
         this.settings = settings;
@@ -89,11 +88,7 @@ public final class SealChains {
 
     /** Call it after seals have ended or failed, and before any is taken. */
     public void review() {
-        if (hurried.losses() != seenLosses) {
-            seenLosses = hurried.losses();
-            // The lost seals' partitions may have gone back to the bulk.
-            bulk.hurry();
-        }
+        owed.or(hurried.takeLostPartitions());
         BitSet inBulk = owed.isEmpty() ? new BitSet() : bulk.partitionsInFlight(0);
         blocked.andNot(inBulk);
         if (!blocked.isEmpty()) {

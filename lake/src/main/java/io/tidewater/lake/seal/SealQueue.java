@@ -71,6 +71,7 @@ public final class SealQueue {
 
     private final LakeSettings settings;
     private final Deque<Seal> seals = new ArrayDeque<>();
+    private final BitSet lostPartitions = new BitSet();
     private long lastId;
     private long round;
     private boolean urgent;
@@ -85,7 +86,6 @@ public final class SealQueue {
     private long dueMillis;
     private long takeBytes;
     private long maxBytes;
-    private long losses;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
@@ -133,9 +133,11 @@ public final class SealQueue {
         return partitions;
     }
 
-    /** How often seals have failed or been lost. */
-    long losses() {
-        return losses;
+    /** Those of the seals that have failed or been lost since the last call. */
+    BitSet takeLostPartitions() {
+        BitSet lost = (BitSet) lostPartitions.clone();
+        lostPartitions.clear();
+        return lost;
     }
 
     /** Seals with lower IDs are done or lost. */
@@ -234,9 +236,7 @@ public final class SealQueue {
         Seal failed = find(sealId).orElse(null);
         if (failed != null) {
             takeBytes = Math.min(takeBytes, Math.max(MIN_TAKE_BYTES, Math.min(takeBytes, failed.bytes) / 2));
-            seals.removeIf(seal -> seal.id >= sealId);
-            losses++;
-            urgent = true;
+            loseFrom(sealId);
             pausedUntilMillis = nowMillis + PROBE_MILLIS;
         }
     }
@@ -287,10 +287,15 @@ public final class SealQueue {
             return 0;
         }
         int lost = seals.size();
-        seals.clear();
-        losses++;
-        urgent = true;
+        loseFrom(firstPendingId());
         return lost;
+    }
+
+    private void loseFrom(long sealId) {
+        while (!seals.isEmpty() && seals.getLast().id >= sealId) {
+            lostPartitions.or(seals.removeLast().partitions);
+        }
+        urgent = true;
     }
 
     /**

@@ -78,8 +78,27 @@ class SealChainsTest {
 
         hurried.failed(hurried.firstPendingId(), 0);
 
-        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
-        assertThat(bulk.shouldTake(ROWS, SealQueue.PROBE_MILLIS)).isTrue();
+        assertThat(partitionsOf(hurried)).containsExactly(0, 1, 2);
+        assertThat(hurried.shouldTake(ROWS, SealQueue.PROBE_MILLIS)).isTrue();
+    }
+
+    @Test
+    void aHurriedSealThatFailsBehindAnotherIsMadeAgainAtOnce() {
+        chains.hurry(1, 0);
+        List<Change.Span> earlier = take(hurried, SealChains.FIRST_HURRIED_MILLIS);
+        chains.hurryAll(PARTITIONS);
+        take(hurried, 3_000);
+
+        hurried.failed(hurried.firstPendingId() + 1, 3_000);
+        chains.review();
+        if (bulk.shouldTake(ROWS, 3_000)) {
+            commit(take(bulk, 3_000));
+        }
+        commit(earlier);
+
+        assertThat(chains.queues())
+                .anyMatch(queue ->
+                        partitionsOf(queue).contains(1) && queue.shouldTake(ROWS, 3_000 + SealQueue.PROBE_MILLIS));
     }
 
     @Test
