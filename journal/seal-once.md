@@ -60,3 +60,32 @@ A fixed rate would either slow the drain after an outage or do nothing for a bur
 and a floor for each stream keeps seals going on a disk that is always slow. Paced files are synced as they are written. Saved pieces of views are not, nor copies of a backlog.
 
 While CPU is short, large merges rest between slices. Lower thread priority would make them hold their memory for longer, which seals wait for. That rest was not measured.
+
+## Why large seals are off by default
+
+**The pacer did not cure the tails.** With it, and with the log of blocks, three runs of 35 s at 384 MiB had an ack p99 of 2,781, 732 and 2,583 ms, against 160, 182 and 40 for `d65cd1fa`. Each ran well for 15 to 30 s, and then
+took fewer rows at low CPU. Durable lag reached 29 s. So the uploads were a wrong guess, or not the whole cause. One commit then ran with three sizes in turn (`halyard-burst:35 --warmup 15`), on a host that was often short of CPU:
+
+| `seal.max_bytes` | Seconds waited for the host's CPU | Thousand rows for each CPU-second | Million rows merged | Ack p99, ms | Write-to-answer p99 | Durable ack p99 |
+|---|---|---|---|---|---|---|
+| 64 MiB | 318 | 306 | 200 | 279 | 1,467 | 1,593 |
+| 128 MiB | 102 | 404 | 118 | 48 | 123 | 1,579 |
+| 384 MiB, on a RAM disk | 5 | 421 | 127 | 45 | 93 | 1,658 |
+| 64 MiB | 178 | 342 | 164 | 110 | 195 | 1,212 |
+| 128 MiB | 159 | 323 | 130 | 271 | 467 | 1,648 |
+| **64 MiB** | 11 | 406 | 194 | 27 | 42 | 1,182 |
+
+The one run on a RAM disk had no such stall, which points to the disk. The three logs cycle through about 10 GB where they used 3, by our sums, and a host that caches writes must flush more of a larger ring. That is not proved.
+
+So the default is 64 MiB again. The two chains and the pacer stay, but **by default no seal is split by day or final, and most of the gain in CPU is not taken.** 128 MiB had no long stall and merged a third less,
+but its durable acknowledgments were slower, perhaps as a commit looks for 15 files from each seal. A log that gave back the space of followed rows sooner, or seals that add to a local file every few seconds, might have both. Neither was built.
+
+## Elsewhere
+
+With large seals, on a busy machine, against `d65cd1fa`. The drain after an outage was tested but not timed.
+
+| | Before | After |
+|---|---|---|
+| 96 producers at `durable`, 100,000 rows a second: ack p99, ms | 1,196; 1,294; 1,163 | 1,249; 1,238; 1,207 |
+| The same at 300,000 with `hot.max_bytes=256MiB`, one run | 1,222 | 1,419 |
+| `large` with that budget: thousand rows for each CPU-second | 547 | 558 |
