@@ -49,7 +49,10 @@ Closed-loop lookups with tokens, 512 readers and every answer checked, ran in tu
 
 On eight cores of a machine with a load average of 90, `bench-reads native native` gave 41,705 and 61,550 for 0.4.0, and from 43,287 to 53,893 in two runs of the new build. Another run of 0.4.0 printed nothing. So with mirrors, a difference is neither shown nor ruled out.
 
-The simulation caught all nine bugs planted in `BatchProgress`. The fault checker found no violation in two runs with eight finders and `--tight`, of 119,944 and 75,241 operations. They had only a few faults each, since four recoveries took 44 to 66 s, for a cause that was not found.
+The simulation caught all nine bugs planted in `BatchProgress`. The fault checker found no violation in two runs with eight finders and `--tight`, of 119,944 and 75,241 operations. They had only a few faults each, since four recoveries took 44 to 66 s.
+
+Those were a lack of CPU, and two came before any fault. A recovery ends once a read of a whole view has passed on each node within 3 s. With eight finders on eight shared cores, JVMs that were still compiling took 2 to 3 s for it, so it kept timing out, while writes took 10 ms.
+One run each, before any fault and after a kill, gave 54 and 19 s without batches, and 36 and 28 s with them.
 
 ## What is now written once
 
@@ -80,3 +83,5 @@ The simulation caught all nine bugs planted in `BatchProgress`. The fault checke
 - I expected a follower to have any row that its leader had acknowledged. It applies commits 16 records at a time, so only the follower that has just vouched is sure to. A test of mine failed on that, and it is why cuts and rows share one order of replicas.
 - The manual said that trips take no detour round a broken link. They always did, through the fan-out. Their probe does not, so a slow round on such a link can still count as silence.
 - A token of an earlier epoch was declined by the mirror, then by a trip, and then read a third time. So each change of leader made reads with tokens dearer, with every node healthy. Only its survival is asked about now. That was not measured by itself.
+- Only a table's reads left their round for a missing file. Those of views and searches waited for a piece inside it, as in trips, so two of them took both of a statement's places. With empty caches and a store that took 3 s, reads of only new rows then waited 9 to 10 s or got `OVERLOADED`, while the table's took 30 ms. They now fetch in a round of their own too.
+- A read that was handed to a scan of the last ranges was no longer watched, and the scan has the batch's deadline. So a read with a timeout of 1.5 s could wait for 10 s beside a patient one. It now leaves at its own time.

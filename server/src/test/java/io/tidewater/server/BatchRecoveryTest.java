@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,13 +12,21 @@ import io.tidewater.core.Token;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +43,9 @@ class BatchRecoveryTest {
 
     /** The hot tiers that give their rows to scans alone, numbered as they are made. */
     private final Set<Integer> emptied = ConcurrentHashMap.newKeySet();
+
+    /** Until this is done, the scans of what batches leave are held up, and the emptied tiers are slow enough for reads to share batches. */
+    private volatile CompletableFuture<Void> scansReleased = CompletableFuture.completedFuture(null);
 
     private InProcessCluster cluster;
     private TidewaterClient client;
@@ -62,6 +74,7 @@ class BatchRecoveryTest {
             List<Token> ofFirstEpochs = write();
             assertThat(List.of(VIEW, SEARCH)).allMatch(this::isBatched);
             assertThat(cluster.metric(0, "trip_remainder_scans_total")).isGreaterThan(scans + KEYS);
+            aHeldScanKeepsNoReadBeyondItsOwnTimeout();
             emptied.clear();
 
             // The others must fetch its files.
@@ -77,6 +90,105 @@ class BatchRecoveryTest {
                     .isFalse();
             assertThat(answer.get("rows").get(0)).map(JsonNode::asInt).containsExactly(writes, writes);
             assertThat(cluster.metric(0, "trip_reads_total")).isEqualTo(answered + 1);
+        }
+    }
+
+    @Test
+    void readsThatFetchPiecesHoldUpNoneThatNeedsOnlyNewRows(@TempDir Path directory) throws IOException {
+        try (InProcessCluster started = new InProcessCluster(directory, Map.of("view.save_interval", "100ms"));
+                ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster = started;
+            cluster.createTable(0, "t (ts TIMESTAMP, wh BIGINT, note TEXT) WITH (partitions = 1, time = 'ts')");
+            cluster.sql(
+                    0,
+                    "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('day', ts) AS day, sum(wh) AS wh FROM t GROUP BY 1");
+            cluster.sql(0, "CREATE SEARCH INDEX notes ON t (note)");
+            String old = "{\"ts\": \"2001-01-01T00:00:00\", \"wh\": 1, \"note\": \"word\"}";
+            cluster.write(0, "t", "level=durable", old).ok();
+            InProcessCluster.eventually(() -> objectsNamingAPiece(directory) >= 4);
+            restartWithoutCaches(directory);
+            cluster.write(0, "t", "level=replicated", old.replace("2001", "2020"))
+                    .ok();
+            List<String> statements = List.of(
+                    "(SELECT sum(wh) FROM v WHERE day >= $1)",
+                    "(SELECT sum(wh) FROM t WHERE matches(note, 'word') AND ts >= $1)");
+            BooleanSupplier newRowsAreBatched = () -> {
+                long before = cluster.metric(0, "trip_reads_total");
+                statements.forEach(sql -> assertThat(sumSince(sql, 2019)).isEqualTo(1));
+                return cluster.metric(0, "trip_reads_total") == before + statements.size();
+            };
+            InProcessCluster.eventually(newRowsAreBatched);
+
+            // Two batches of a statement run at a time.
+            cluster.setStoreFaults("{\"latency_ms\": 4000}");
+            List<CompletableFuture<Integer>> fetching = new ArrayList<>();
+            for (int read = 0; read < 2 * statements.size(); read++) {
+                String sql = statements.get(read / 2);
+                long batches = cluster.metric(0, "trips_total");
+                fetching.add(CompletableFuture.supplyAsync(() -> sumSince(sql, 2000), callers));
+                InProcessCluster.eventually(() -> cluster.metric(0, "trips_total") > batches);
+            }
+
+            boolean wereBatched = newRowsAreBatched.getAsBoolean();
+
+            assertThat(fetching).noneMatch(CompletableFuture::isDone);
+            assertThat(wereBatched).isTrue();
+            cluster.setStoreFaults("{}");
+            assertThat(fetching).map(CompletableFuture::join).containsOnly(2);
+        }
+    }
+
+    private int sumSince(String sql, int year) {
+        return cluster.post(0, "/v1/sql", Map.of("sql", sql, "params", List.of(year + "-01-01T00:00:00")))
+                .ok()
+                .at("/rows/0/0")
+                .asInt();
+    }
+
+    /** Counts the objects that name a piece: each piece has its own key in its file, and so has its manifest. */
+    private static long objectsNamingAPiece(Path directory) {
+        long count = 0;
+        try (Stream<Path> files = Files.list(directory.resolve("store/objects"))) {
+            for (Path file : files.toList()) {
+                count += Files.readString(file, ISO_8859_1).contains(".piece") ? 1 : 0;
+            }
+        } catch (IOException _) {
+            // An object was deleted meanwhile, so the caller asks again.
+        }
+        return count;
+    }
+
+    private void restartWithoutCaches(Path directory) throws IOException {
+        IntStream.range(0, 3).forEach(cluster::stop);
+        for (int node = 0; node < 3; node++) {
+            Files.move(directory.resolve("n" + (node + 1)).resolve("cache"), directory.resolve("lost-cache-" + node));
+            cluster.start(node, Map.of("view.save_interval", "1h"));
+        }
+        IntStream.range(0, 3).forEach(cluster::awaitServing);
+    }
+
+    /** Equal reads share one scan, which may take the 10 s that the most patient of them allows. */
+    private void aHeldScanKeepsNoReadBeyondItsOwnTimeout() {
+        scansReleased = new CompletableFuture<>();
+        try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntFunction<CompletableFuture<InProcessCluster.Answer>> lookUp = millis -> CompletableFuture.supplyAsync(
+                    () -> cluster.post(0, "/v1/sql", Map.of("sql", VIEW, "params", List.of(1), "timeout_ms", millis)),
+                    callers);
+            List<CompletableFuture<InProcessCluster.Answer>> patient = new ArrayList<>();
+            List<CompletableFuture<InProcessCluster.Answer>> hurried = new ArrayList<>();
+            for (int pair = 0; pair < 6; pair++) {
+                patient.add(lookUp.apply(30_000));
+                hurried.add(lookUp.apply(1_500));
+            }
+            try {
+                assertThat(CompletableFuture.allOf(hurried.toArray(CompletableFuture<?>[]::new)))
+                        .succeedsWithin(Duration.ofSeconds(7));
+            } finally {
+                scansReleased.complete(null);
+            }
+            patient.forEach(answer -> assertThat(answer.join().ok().at("/rows/0"))
+                    .map(JsonNode::asInt)
+                    .containsExactly(writes, writes));
         }
     }
 
@@ -117,10 +229,17 @@ class BatchRecoveryTest {
                 @Override
                 public HotRows pin(long tableId, PositionRanges wanted) {
                     String thread = Thread.currentThread().getName();
+                    if (thread.startsWith("scan-")) {
+                        scansReleased.join();
+                    }
                     if (!emptied.contains(number) || thread.startsWith("scan-")) {
                         return real.pin(tableId, wanted);
                     }
                     if (thread.startsWith("batch-")) {
+                        scansReleased
+                                .copy()
+                                .completeOnTimeout(null, 50, TimeUnit.MILLISECONDS)
+                                .join();
                         return real.pin(tableId, PositionRanges.EMPTY);
                     }
                     throw new TidewaterException(ErrorCode.UNAVAILABLE, "The view and the index are to fall behind");

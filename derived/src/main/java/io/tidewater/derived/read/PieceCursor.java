@@ -46,6 +46,7 @@ final class PieceCursor implements AutoCloseable {
     private final ReadProtocol.Plan plan;
     private final ReadProtocol.Share share;
     private final Deadline deadline;
+    private final Runnable beforeWaiting;
     private final Picker picker;
     private final Finder finder;
     private final Reduction reduction;
@@ -70,6 +71,18 @@ final class PieceCursor implements AutoCloseable {
 
     PieceCursor(
             Derivation stage, Neighbours parts, SavedPieces saved, ReadProtocol.Plan plan, ReadProtocol.Share share) {
+        this(stage, parts, saved, plan, share, () -> {});
+    }
+
+    /** @param beforeWaiting runs before the read waits for a piece that is not on this node, and may throw */
+    PieceCursor(
+            Derivation stage,
+            Neighbours parts,
+            SavedPieces saved,
+            ReadProtocol.Plan plan,
+            ReadProtocol.Share share,
+            Runnable beforeWaiting) {
+        this.beforeWaiting = beforeWaiting;
         this.stage = stage;
         this.parts = parts;
         this.saved = saved;
@@ -171,7 +184,7 @@ final class PieceCursor implements AutoCloseable {
 
     private Piece open(Manifest.Entry entry) {
         try {
-            return saved.open(entry, deadline);
+            return saved.open(entry, deadline, beforeWaiting);
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.NOT_FOUND) {
                 throw e;

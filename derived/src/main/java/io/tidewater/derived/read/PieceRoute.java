@@ -27,12 +27,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lets reads of views and indexes run in batches. Their base snapshot is the manifest, so they visit only leaders and owners of pieces. */
 public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.Entry> {
+    /** Each may hold a page of rows while it waits for the store. */
+    private static final int MAX_FETCHING_READS = 64;
+
     /** @param selection without its filters and its search's text */
     public record Shape(StageId stage, long floorMicros, Selection selection) {}
 
@@ -41,6 +45,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
     private final Neighbours parts;
     private final Function<StageId, @Nullable Derivation> stages;
     private final SavedPieces saved;
+    private final Semaphore fetching = new Semaphore(MAX_FETCHING_READS);
 
     public PieceRoute(Neighbours parts, Function<StageId, @Nullable Derivation> stages, SavedPieces saved) {
         this.parts = parts;
@@ -109,13 +114,36 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
                 shape.floorMicros(),
                 with(shape.selection(), parameters),
                 deadline.remainingMillis());
-        try (PieceCursor cursor =
-                new PieceCursor(stage, parts, saved, plan, new ReadProtocol.Share(work.hot(), work.splits(), 0))) {
+        ReadProtocol.Share share = new ReadProtocol.Share(work.hot(), work.splits(), 0);
+        Runnable beforeWaiting = () -> {
+            if (!request.fetches()) {
+                throw new NotCached();
+            }
+        };
+        if (request.fetches() && !fetching.tryAcquire()) {
+            return Skipped.DECLINED;
+        }
+        try (PieceCursor cursor = new PieceCursor(stage, parts, saved, plan, share, beforeWaiting)) {
             ReadProtocol.Page page = cursor.begin(ReadProtocol.NO_MORE + 1).first();
             return page != null && page.cursor() == ReadProtocol.NO_MORE
                     ? new Rows(
                             page.rows(), Objects.requireNonNull(page.progress()).left())
                     : Skipped.DECLINED;
+        } catch (NotCached _) {
+            return Skipped.DEFERRED;
+        } finally {
+            if (request.fetches()) {
+                fetching.release();
+            }
+        }
+    }
+
+    /** Ends a read that would keep the others of its round waiting for the store. */
+    private static final class NotCached extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotCached() {
+            super(null, null, false, false);
         }
     }
 

@@ -86,6 +86,11 @@ public final class SavedPieces implements AutoCloseable {
 
     /** The caller closes the piece. It fails with NOT_FOUND if the object is gone, or a fresh copy of it proved damaged. */
     public Piece open(Manifest.Entry entry, Deadline deadline) {
+        return open(entry, deadline, () -> {});
+    }
+
+    /** @param beforeWaiting runs if the piece is being fetched, and may throw. The fetch then goes on */
+    public Piece open(Manifest.Entry entry, Deadline deadline, Runnable beforeWaiting) {
         Piece known = use(entry.key(), null);
         if (known != null) {
             return known;
@@ -94,7 +99,7 @@ public final class SavedPieces implements AutoCloseable {
             throw new TidewaterException(
                     ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
         }
-        FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
+        FileCache.Lease lease = cache.beforeWaiting(beforeWaiting).open(entry.key(), entry.sizeBytes(), deadline);
         Piece piece = PieceFile.map(lease.path(), null, lease::close, wereWhole -> {
             if (!wereWhole && lease.fetchedBytes() > 0) {
                 damagedInStore.add(entry.key());

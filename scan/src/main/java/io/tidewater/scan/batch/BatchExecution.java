@@ -181,6 +181,7 @@ final class BatchExecution<S, P> {
         CompletableFuture<List<ColumnBatch>> rest = tools.remainders()
                 .tryStart(callers.getFirst().request, token.cuts().getFirst(), read.unread(), deadline);
         if (rest != null) {
+            callers.forEach(PendingRead::declineWhenExpired);
             rest.thenAcceptAsync(
                             rows -> {
                                 read.rows().addAll(rows);

@@ -5,6 +5,7 @@ import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A read from its arrival to its answer. */
@@ -53,6 +54,11 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
     @Override
     public void decline() {
         answer.complete(Optional.empty());
+    }
+
+    /** For a wait that its batch does not watch, and that may last as long as the batch's most patient read allows. */
+    void declineWhenExpired() {
+        answer.completeOnTimeout(Optional.empty(), untilMillis - Deadline.nowMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Running it by itself would cost the cluster more, so a read for which batches have no room fails. */
