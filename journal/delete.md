@@ -15,7 +15,8 @@ A write's token names no version, so a cut made of such tokens got today's, and 
 | A DELETE counts at a write's token | Verdict |
 |---|---|
 | Only if the row is beyond its boundary and the columns have changed since, as the row may need them | Replaced. After INSERT 1, DELETE, INSERT 2, the last token showed rows 1 and 2, and after an ADD COLUMN only row 2 |
-| If the row is beyond its boundary | Chosen. Statements in sequence are exact. A write made while a DELETE runs has a token that counts it only once it holds |
+| If the row is beyond its boundary | Replaced. Statements in sequence were exact, but the token of a write made while a DELETE ran gave other rows once that held |
+| Only if another token names it. Otherwise a row beyond its boundary is refused | Chosen. No token ever gives two answers |
 | If the token names its version | Exact in both cases, but it changes every acknowledgement. Not built |
 
 The price is a copy of the columns and a boundary for each DELETE in the controller's record. Their number is limited to 200.

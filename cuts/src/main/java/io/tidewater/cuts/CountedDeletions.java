@@ -6,6 +6,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,20 +41,26 @@ final class CountedDeletions {
     }
 
     /**
-     * A write's token names no schema, so its cut was given today's. That must not bring later DELETEs with it. One stays only
-     * if a write came after its boundary.
+     * A write's token names no schema, so its cut was given today's. That must not bring later DELETEs with it. A write beyond a
+     * DELETE's boundary may have come before that took effect or after, so the caller must say which is meant.
      */
     private static Cut withoutUnnamed(Cut cut, TableDefinition table, List<Token> at) {
         int named = versionIn(at, table.id());
-        return table.deletionsAt(cut).stream()
-                .filter(deletion -> deletion.schemaVersion() > named)
-                .filter(deletion -> at.stream()
-                        .flatMap(token -> token.marks().stream())
-                        .filter(mark -> mark.tableId() == table.id())
-                        .allMatch(mark -> mark.position() <= deletion.boundary().get(mark.partition())))
-                .findFirst()
-                .map(deletion -> new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors()))
-                .orElse(cut);
+        for (Deletion deletion : table.deletionsAt(cut)) {
+            if (deletion.schemaVersion() <= named) {
+                continue;
+            }
+            if (at.stream()
+                    .flatMap(token -> token.marks().stream())
+                    .filter(mark -> mark.tableId() == table.id())
+                    .anyMatch(mark -> mark.position() > deletion.boundary().get(mark.partition()))) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "A write's token does not say whether an earlier DELETE counts. Give 'at' the DELETE's token too, or a result's cut, or use 'after'");
+            }
+            return new Cut(cut.tableId(), cut.positions(), deletion.schemaVersion() - 1, cut.floors());
+        }
+        return cut;
     }
 
     private static Stream<Cut> cutsIn(List<Token> tokens, long tableId) {

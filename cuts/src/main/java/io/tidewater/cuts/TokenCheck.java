@@ -40,7 +40,7 @@ record TokenCheck(History history) {
             if (token.deleteCounts().getOrDefault(tableId, 0) != 0) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_TOKEN,
-                        "The token counts DELETE statements, which this release does not have");
+                        "The token has a count of DELETEs, which no token of this release has");
             }
             token.byHistory().forEach((historyId, part) -> admitted.add(upToFork(part, historyId, tableId)));
         }

@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.TidewaterClient;
@@ -61,22 +62,22 @@ class StoredDeletionsTest {
     }
 
     @Test
-    void aWritesTokenCountsTheDeletesBeforeItWhateverComesLater() {
+    void aWritesTokenCountsTheDeletesNamedBesideItWhateverComesLater() {
         run("CREATE TABLE ordered (id INTEGER) WITH (partitions = 1)");
         Token before = insert("ordered", 1);
-        run("DELETE FROM ordered");
+        Token deleted = tokenOf("DELETE FROM ordered");
         Token after = insert("ordered", 2);
 
         for (String later : new String[] {"SELECT 1", "ALTER TABLE ordered ADD note TEXT", "DELETE FROM ordered"}) {
             run(later);
             assertThat(rows(Query.of("SELECT id FROM ordered").at(before))).isEqualTo("[[1]]");
-            assertThat(rows(Query.of("SELECT id FROM ordered").at(after))).isEqualTo("[[2]]");
+            assertThat(rows(Query.of("SELECT id FROM ordered").at(after, deleted)))
+                    .isEqualTo("[[2]]");
         }
     }
 
-    /** Both reads should agree, but a write's token does not say which DELETEs had taken effect. */
     @Test
-    void expectedFailureTheTokenOfAWriteDuringADeleteCountsItOnceItHolds() {
+    void theTokenOfAWriteDuringADeleteNeverGivesOtherRows() {
         run("CREATE TABLE raced (id INTEGER) WITH (partitions = 1)");
         cluster.setStoreFaults("{\"down\": true}");
         CompletableFuture<Void> delete;
@@ -94,13 +95,15 @@ class StoredDeletionsTest {
         }
         delete.join();
 
-        assertThat(rows(atWrite)).isEqualTo("[[2]]");
+        assertThatThrownBy(() -> rows(atWrite)).hasMessageContaining("DELETE's token");
     }
 
     private static Token insert(String table, int id) {
-        return Token.parse(cluster.sql(0, "INSERT INTO %s VALUES (%d)".formatted(table, id))
-                .get("token")
-                .asText());
+        return tokenOf("INSERT INTO %s VALUES (%d)".formatted(table, id));
+    }
+
+    private static Token tokenOf(String statement) {
+        return Token.parse(cluster.sql(0, statement).get("token").asText());
     }
 
     private static void run(String... statements) {
