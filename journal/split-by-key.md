@@ -56,6 +56,19 @@ Strictly one part at a time let one runaway join stop every other split query, s
 Two of six faults that were put in on purpose went unnoticed. A filter on the kept side of a LEFT JOIN passed 80 random statements, and got cases of its own. The test
 of retention waited until the answer changed, which it also does once the files are rewritten.
 
+About 230 statements written by hand, by a reader of the code, then found six faults. The random statements have none of these shapes.
+
+| Statement | Result | Cause, and the cure |
+|---|---|---|
+| `count(DISTINCT k)` beside `count(DISTINCT n)`, or under ROLLUP | 756 for 196 | Counts of a divisor add up over parts, but not over one part's partial rows. They are now added only if a part gives each group one row |
+| `a JOIN b USING (k) JOIN c ON k < 90` | 451 rows for 860 | The guess that DuckDB refuses a name that two relations have was wrong: a merged column wins. A bare name is now followed only if no other column could have it |
+| `SELECT m.* ... USING (k) ORDER BY k`, or `DISTINCT ON (k)` | Other rows | A star's column comes before FROM's, as an alias does |
+| `SELECT #2, k AS g` in a subquery | A filter on the wrong column | `#2` takes its column's name |
+| A subquery with DISTINCT ON and ORDER BY, under LIMIT | Not its first rows | The outer block was split. Now the subquery is, and the coordinator sorts |
+| A recursive step that joins a table read in place | A hang in `duckdb_pending_execute_task`, until the engine is ended | Not found. Through JDBC a Parquet file is read well there, so it may take an engine without threads of its own. A statement with a recursive CTE keeps its ordinary plan |
+
+After the first cure, 700 random aggregates over joins, with DISTINCT, FILTER, grouping sets and windows, all agreed with one DuckDB.
+
 ## Still slow
 
 | What | Against one DuckDB | Cause |

@@ -123,6 +123,16 @@ class SplitQueriesTest {
     }
 
     @Test
+    void aStarsColumnComesFirstInOrderByAndDistinctOn() throws SQLException {
+        String from = " FROM large l LEFT JOIN (SELECT k FROM medium) m USING (k)";
+        assertPlainAnswers(
+                "SELECT m.*, l.n" + from + " ORDER BY k NULLS FIRST, l.n LIMIT 7",
+                "SELECT DISTINCT ON (k) m.*" + from,
+                "SELECT DISTINCT ON (k) #6" + from);
+        assertThat(explain("SELECT DISTINCT ON (k) l.*" + from + " ORDER BY k")).contains("by ranges of");
+    }
+
+    @Test
     void rowsKeepTheOrderOfADistinctOn() throws SQLException {
         String latest = "(SELECT DISTINCT ON (k) k, n FROM large ORDER BY k DESC, n)";
         assertPlainAnswers("FROM " + latest + " LIMIT 7", "WITH c AS " + latest + " FROM (FROM c WHERE n > 2) LIMIT 7");

@@ -98,15 +98,28 @@ record BlockNames(
     }
 
     /** Clauses differ in whether a column or an item of its name comes first, so both must be the same. */
-    private Stream<Field> key(Expr expr) {
+    Stream<Field> key(Expr expr) {
         Optional<Field> column = from.find(expr);
         boolean isInDoubt = expr instanceof Expr.Name(List<String> path)
                 && path.size() == 1
-                && select.items().stream()
-                        .anyMatch(item -> renames(item)
-                                || (Identifiers.same(item.columnName(), path.getFirst())
-                                        && !from.find(item.value()).equals(column)));
+                && column.isPresent()
+                && select.items().stream().anyMatch(item -> mayHide(item, column.get()));
         return isInDoubt ? Stream.empty() : column.stream();
+    }
+
+    /** Whether the item could give the column's name to another value. */
+    private boolean mayHide(Item item, Field column) {
+        if (renames(item) || item.value() instanceof Expr.Positional) {
+            return true;
+        }
+        if (item.value() instanceof Expr.Star star) {
+            return from.shownBy(star)
+                    .map(shown -> shown.stream()
+                            .anyMatch(field -> field.name().equals(column.name()) && !field.showsSameAs(column)))
+                    .orElse(true);
+        }
+        return Identifiers.same(item.columnName(), column.name())
+                && !from.find(item.value()).equals(Optional.of(column));
     }
 
     /** Whether it gives names that its text does not show, which could be those of later items. {@code #2} has its column's. */

@@ -37,6 +37,11 @@ record Fields(List<Field> all, Set<String> relations, boolean isComplete) {
             return new Field("", Identifiers.fold(name), null, false, false);
         }
 
+        boolean showsSameAs(Field other) {
+            // Two readers of one CTE have the same origins, but neither is filterable.
+            return equals(other) || (origin != null && origin.equals(other.origin) && isFilterable);
+        }
+
         Field as(String otherRelation, String otherName) {
             return new Field(Identifiers.fold(otherRelation), Identifiers.fold(otherName), origin, isFilterable, false);
         }

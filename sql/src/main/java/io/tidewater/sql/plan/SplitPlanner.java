@@ -191,6 +191,8 @@ final class SplitPlanner {
             NotPushable.unless(named.length == 1);
             return named[0];
         }
+        NotPushable.unless(
+                !(key instanceof Expr.Name) || names.key(key).findAny().isPresent());
         NotPushable.unless(key.contains(node -> node instanceof Expr.Name || Functions.isAggregate(node))
                 && !key.contains(node -> node instanceof Expr.Subquery
                         || node instanceof Expr.Star
