@@ -31,6 +31,8 @@ release 0.4.0 already went by that role.
 Two gaps showed on running nodes. A table that was made during a warm-up gave the cold node its full share of leaders, so each partition is now led by the first node of its window that is on duty.
 And the private store took `PUT /_faults` from any user of the machine, so it now has no such path.
 
+One warm-up in 36, in a restart under load, found no nine free ports in a row in 100 tries. The node went on duty cold, and prompt answers fell to 57% and 74% for 10 s each. Each private node now looks for its own three; that shortage was not reproduced.
+
 ## The second cause was not coldness
 
 With the warm-up alone, `bench/scenes restart` still lost 86,196 reads. The threads' CPU showed why: file reads took 160% of a core on one node and 60% on the others. A merge goes to the node that has most of its inputs, so one node ends with

@@ -95,8 +95,15 @@ public final class PracticeCluster implements AutoCloseable {
     }
 
     private void run(BooleanSupplier isOver) throws IOException {
-        int firstPort = freePorts(NODES * PORTS_PER_NODE);
-        IntStream.range(0, NODES).forEach(node -> ports.add(firstPort + node * PORTS_PER_NODE));
+        // Each node's are found apart, since a machine with many connections may have no free run for all of them.
+        while (ports.size() < NODES) {
+            int first = freePorts(PORTS_PER_NODE);
+            if (ports.stream().allMatch(taken -> Math.abs(taken - first) >= PORTS_PER_NODE)) {
+                ports.add(first);
+            } else if (isOver.getAsBoolean()) {
+                return;
+            }
+        }
         IntStream.range(0, NODES).forEach(this::start);
         try (PracticeLoad load = new PracticeLoad(ports, secret)) {
             load.createTables();
