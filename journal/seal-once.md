@@ -80,6 +80,17 @@ The one run on a RAM disk had no such stall, which points to the disk. The three
 So the default is 64 MiB again. The two chains and the pacer stay, but **by default no seal is split by day or final, and most of the gain in CPU is not taken.** 128 MiB had no long stall and merged a third less,
 but its durable acknowledgments were slower, perhaps as a commit looks for 15 files from each seal. A log that gave back the space of followed rows sooner, or seals that add to a local file every few seconds, might have both. Neither was built.
 
+The defaults against `d65cd1fa`, alternately (`halyard-burst:25 --warmup 15`). The log and the reads have changed in between too, and no run was longer than 45 s.
+
+| | `d65cd1fa` | Two chains, 64 MiB |
+|---|---|---|
+| Thousand rows for each CPU-second, without later merges | 329; 366; 335 | 371; 361; 368 |
+| Ack p99, ms | 59; 63; 96 | 55; 33; 55 |
+| Write-to-answer p99, ms | 105; 118; 169 | 98; 55; 101 |
+| Durable ack p50, ms | 917; 861; 930 | 794; 775; 794 |
+| Durable ack p99, ms | 1,404; 1,261; 1,589 | 1,236; 1,377; 1,581 |
+| Its slowest, ms | 1,499; 1,354; 1,790 | 1,410; 1,696; 2,351 |
+
 ## Elsewhere
 
 With large seals, on a busy machine, against `d65cd1fa`. The drain after an outage was tested but not timed.
