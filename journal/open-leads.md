@@ -52,6 +52,8 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | PostgreSQL | A quotient of a subquery's average is refused unless rounded: beside `*`, as a GROUP BY key, and over a materialized view, UNION or DISTINCT | Seen |
 | Warm-up | Its three definitions appear in the audit log as `admin`'s. A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. `/ready` gives 200 for a node that is slow or leaving | Seen |
 | DELETE | Of 48 sent twelve at a time, five got `UNAVAILABLE` with `not_written`. Writes' tokens could carry their count of DELETEs, so that `at` need not refuse them | Seen |
+| Reads | In the burst the median of `billing_totals` rose from 77 to 187 ms to 262 to 483. Reading files in place for split queries is suspected | Three runs each |
+| Warm-up | Its ports are chosen before they are bound. Once in 40 starts one was taken meanwhile, and the node went on duty cold | Seen |
 | Reads | A key's `concurrent_queries` is checked only after planning | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
