@@ -182,3 +182,4 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [old-crowd-faults-on-one-machine](old-crowd-faults-on-one-machine.md) | Zones, cold starts and kills on 15 small nodes, at 0.4.0 |
 | [runs-memory-leads](runs-memory-leads.md) | Leads on memory and reads that did not show, at 0.4.0 |
 | [rows-under-an-old-floor](rows-under-an-old-floor.md) | An upgrade from 0.2.0 with expired rows in the log |
+| [row-path-redesigns](row-path-redesigns.md) | What blocks, two chains of seals and the pacer gained together, and what got worse |

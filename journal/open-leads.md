@@ -47,7 +47,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Split queries | Text and UUID keys split only by hashes, so each part reads all rows. Filters do not pass into UNION ALL. A slow node's part is not hedged | Reading |
 | Warm-up | It could replay peers' recent statements, keep backlog copies through a restart, and load all of a mirror's shards by one scan. The Python client does not prefer nodes that are ready | Reading |
 | Loading | One file goes to one partition, and one thread splits a CSV file into fields. The rule for totals refused 6 of 4,000 random small tables | Seen |
-| Lake | Durable acknowledgments still miss 1 s at p99, mostly through the commit's round trips. New mirrors and saved pieces are not paced. `HandoffSimulation` makes only seals of one file | Seen; reading |
+| Lake | Durable acknowledgments still miss 1 s at p99, mostly through the commit's round trips. New mirrors and saved pieces are not paced. `HandoffSimulation` makes only seals of one file, and only its first node hurries a whole table | Seen; reading |
 | Split queries | A recursive step that reads a table in place hangs DuckDB for an unknown reason, so such statements are not split. `FROM c, c PIVOT (...) p` is refused as ambiguous | Seen |
 | PostgreSQL | A quotient of a subquery's average is refused unless rounded: beside `*`, as a GROUP BY key, and over a materialized view, UNION or DISTINCT | Seen |
 | Warm-up | Its three definitions appear in the audit log as `admin`'s. A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. `/ready` gives 200 for a node that is slow or leaving | Seen |
