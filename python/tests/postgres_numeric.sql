@@ -70,3 +70,13 @@ SELECT * FROM kept ORDER BY k, d, s
 
 -- A long list of rows
 SELECT (id {{|+ 200}}, n) {{IN|NOT IN}} ((201, NULL::int), (0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (6, 6), (7, 7), (8, 8), (9, 9), (10, 10), (11, 11), (12, 12), (13, 13), (14, 14), (15, 15), (16, 16), (17, 17), (18, 18), (19, 19), (20, 20), (21, 21), (22, 22), (23, 23), (24, 24), (25, 25), (26, 26), (27, 27), (28, 28), (29, 29), (30, 30), (31, 31), (32, 32), (33, 33), (34, 34), (35, 35), (36, 36), (37, 37), (38, 38), (39, 39), (40, 40), (41, 41), (42, 42), (43, 43), (44, 44), (45, 45), (46, 46), (47, 47), (48, 48), (49, 49), (50, 50), (51, 51), (52, 52), (53, 53), (54, 54), (55, 55), (56, 56), (57, 57), (58, 58), (59, 59), (60, 60), (61, 61), (62, 62), (63, 63), (64, 64), (65, 65), (66, 66), (67, 67), (68, 68), (69, 69), (70, 70), (71, 71), (72, 72), (73, 73), (74, 74), (75, 75), (76, 76), (77, 77), (78, 78), (79, 79), (80, 80), (81, 81), (82, 82), (83, 83), (84, 84), (85, 85), (86, 86), (87, 87), (88, 88), (89, 89), (90, 90), (91, 91), (92, 92), (93, 93), (94, 94), (95, 95), (96, 96), (97, 97), (98, 98), (99, 99), (100, 100)) FROM bills ORDER BY id
+
+-- A choice among several scales
+SELECT ({{coalesce(price, 0)|coalesce(wide, 7) / 3|coalesce(price, '1.234567')|CASE WHEN n > 3 THEN price WHEN n > 0 THEN 1.5 ELSE n END|greatest(price, 2, 3.0150000)|least(wide, n)|-abs(coalesce(price, 1))|nullif(coalesce(price, 1), 3.015)|coalesce(price, 1.5) * 0.5 + coalesce(wide, 1)|coalesce(price, 7) % 2|round(coalesce(price, 0), 4)|coalesce(price, 0)::numeric(14,4)|coalesce((SELECT max(price) FROM bills WHERE id > 9), 0)|coalesce(coalesce(price, 1), 0.5) / 7}})::text FROM bills ORDER BY id
+SELECT {{sum|avg|stddev}}(CASE WHEN id {{> 9|= 1}} THEN {{price|wide}} ELSE id END)::text FROM bills
+SELECT {{x::text|x / 3|(sum(x) OVER (ORDER BY id DESC))::text}} FROM (SELECT id, CASE WHEN id < 4 THEN wide ELSE 7 END AS x FROM bills) q ORDER BY id
+SELECT coalesce(price, 7) / 3, count(*) FROM bills GROUP BY coalesce(price, 7) ORDER BY 1
+SELECT coalesce(price, 70) AS x FROM bills ORDER BY {{x|1}}
+SELECT {{x / 3|(x / 3)::text|round(x, 2)::text|avg(x) OVER ()}} FROM ({{SELECT price FROM bills UNION ALL SELECT 7|VALUES (1.25), (7)}}) q(x) ORDER BY x
+REFUSED SELECT {{x::text|x / 3}} FROM ({{SELECT wide FROM bills UNION ALL SELECT 7|VALUES (1.250000000000000001), (7)|SELECT lag(wide, 1, 7) OVER (ORDER BY id) FROM bills|SELECT (ARRAY[7, wide])[1] FROM bills|SELECT max(coalesce(wide, 8)) FROM bills}}) q(x) ORDER BY x
+REFUSED SELECT array_to_string(ARRAY[1, 1.25], ',')

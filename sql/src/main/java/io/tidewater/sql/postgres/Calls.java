@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,17 +20,20 @@ final class Calls {
     /** With more places, a product of DECIMALs would soon overflow. */
     private static final int MAX_PRODUCT_SCALE = 24;
 
+    private static final List<String> ROUNDS = List.of("round", "trunc", "floor", "ceil", "ceiling");
     private static final Pattern STATISTIC = Pattern.compile("avg|stddev(_pop|_samp)?|variance|var_(pop|samp)");
     private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9]\\d?)\\$)?(.?)");
 
     private final Terms terms;
     private final Conversions conversions;
     private final Numerics numerics;
+    private final MixedScales scales;
 
     Calls(Terms terms) {
         this.terms = terms;
         conversions = new Conversions(terms);
         numerics = new Numerics(terms);
+        scales = new MixedScales(terms);
     }
 
     /** The operands are the call's children: its arguments, then its sort keys and its filter. */
@@ -49,15 +53,17 @@ final class Calls {
             return exact.get();
         }
         return switch (call.name()) {
-            case "list_value" -> call(call, conversions.inOneColumn(operands));
+            case "list_value" ->
+                call(call, conversions.inOneColumn(operands)).mixedIf(() -> MixedScales.differ(operands));
             case "+", "-", "*", "/", "%", "mod" -> arithmetic(call, operands);
             case "row" -> plain.asRowOf(operands);
             case "greatest", "least" ->
                 Numerics.varyAsChoices(operands)
                         ? numerics.extreme(operands, texts -> call(call, texts))
-                        : terms.asNumberOf(call(call, conversions.withCommonScale(operands)), operands);
-            case "abs", "@" -> terms.asNumberOf(plain, operands);
-            case "nullif" -> operands.size() == 2 ? nullIf(plain, operands) : plain;
+                        : extreme(call, conversions.withCommonScale(operands), operands);
+            case "abs", "@" ->
+                operands.isEmpty() ? plain : scales.like(terms.asNumberOf(plain, operands), operands.getFirst());
+            case "nullif" -> operands.size() == 2 ? scales.like(nullIf(plain, operands), operands.getFirst()) : plain;
             case "json_object", "to_json", "row_to_json", "array_to_json" ->
                 Overloads.apply(call.name(), operands, terms)
                         .orElseGet(() -> call(
@@ -74,9 +80,18 @@ final class Calls {
                 if (found.equals(plain) && !Functions.exists(call.name())) {
                     throw SqlErrors.invalid("The function %s does not exist for arguments of these types", call.name());
                 }
-                yield found;
+                if (call.name().equals("array_to_string") && operands.stream().anyMatch(Term::hasMixedScales)) {
+                    throw SqlErrors.notAsInPostgres(
+                            "The text of an array of numerics of several scales", "cast them to one");
+                }
+                yield ROUNDS.contains(call.name()) ? found.withKind(found::kind).mixedIf(() -> false) : found;
             }
         };
+    }
+
+    private Term extreme(Expr.Call call, List<Term> values, List<Term> given) {
+        Term chosen = terms.asNumberOf(call(call, values), given);
+        return scales.firstOf(chosen, given, index -> terms.fill("$1 = $2", chosen, values.get(index)));
     }
 
     Term translate(Expr.Window window, List<Term> given) {
@@ -131,7 +146,8 @@ final class Calls {
             if (Terms.common(both).isNumber()) {
                 List<Term> changed = new ArrayList<>(operands);
                 changed.set(0, terms.fill("CASE WHEN true THEN $1 ELSE $2 END", both));
-                return terms.asNumberOf(terms.over(placed.apply(withOperands(call, changed)), changed), both);
+                return terms.asNumberOf(terms.over(placed.apply(withOperands(call, changed)), changed), both)
+                        .mixedIf(() -> MixedScales.differ(List.of(operands.getFirst(), operands.get(2))));
             }
         }
         boolean isStatistic = STATISTIC.matcher(call.name()).matches();
@@ -141,24 +157,18 @@ final class Calls {
             if (call.name().equals("sum") && value.kind() == Kind.FLOAT4) {
                 return terms.cast(own, "REAL");
             }
+            BiFunction<String, Term, Term> over = (name, argument) -> terms.over(
+                    placed.apply(new Expr.Call(
+                            name, List.of(Item.of(argument.expr())), call.distinct(), call.orderBy(), call.filter())),
+                    Stream.concat(Stream.of(argument), operands.stream().skip(1))
+                            .toList());
             if (isStatistic
                     ? terms.require(value).compareTo(Kind.NUMERIC) <= 0
                     : value.digits() != null || (!call.distinct() && value.spelling() != null)) {
-                return numerics.aggregate(
-                        call.name(),
-                        call.distinct(),
-                        value,
-                        (name, argument) -> terms.over(
-                                placed.apply(new Expr.Call(
-                                        name,
-                                        List.of(Item.of(argument.expr())),
-                                        call.distinct(),
-                                        call.orderBy(),
-                                        call.filter())),
-                                Stream.concat(
-                                                Stream.of(argument),
-                                                operands.stream().skip(1))
-                                        .toList()));
+                return numerics.aggregate(call.name(), call.distinct(), value, over);
+            }
+            if (call.name().equals("sum") && !call.distinct()) {
+                return scales.sum(withKindOf(call, own, operands), value, over);
             }
         }
         return switch (call.name()) {
@@ -199,7 +209,8 @@ final class Calls {
 
     private Term arithmetic(Expr.Call call, List<Term> operands) {
         if (operands.size() != 2) {
-            return terms.asNumberOf(call(call, operands), operands);
+            Term signed = terms.asNumberOf(call(call, operands), operands);
+            return operands.size() == 1 ? scales.like(signed, operands.getFirst()) : signed;
         }
         Term left = beside(operands.getFirst(), operands.getLast());
         Term right = beside(operands.getLast(), operands.getFirst());
@@ -223,7 +234,8 @@ final class Calls {
             left = terms.cast(left, "DOUBLE");
         }
         // DuckDB's // divides in its operands' type, and fails on a zero.
-        return (divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right))).withKind(kind);
+        Term result = divides ? terms.fill("$1 // $2", left, right) : call(call, List.of(left, right));
+        return scales.arithmetic(result.withKind(kind), call.name(), left, right);
     }
 
     private Term beside(Term operand, Term other) {

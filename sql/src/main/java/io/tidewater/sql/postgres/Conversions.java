@@ -76,7 +76,10 @@ final class Conversions {
 
     /** The value from which DuckDB's own cast makes what PostgreSQL stores in a column of this type. Only floats and computed digits differ. */
     Term beforeStoring(Term value, String type) {
-        boolean isFloating = value.kind() == Kind.FLOAT4 || value.kind() == Kind.FLOAT8 || value.isPadded();
+        boolean isFloating = value.kind() == Kind.FLOAT4
+                || value.kind() == Kind.FLOAT8
+                || value.isPadded()
+                || value.hasMixedScales();
         return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
             case INT4, INT8 -> whole(value);
             case FLOAT4, FLOAT8 -> value.orDigits();
@@ -146,7 +149,7 @@ final class Conversions {
             case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
             case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
-            case NUMERIC -> value.isPadded() ? numerics.text(value) : value;
+            case NUMERIC -> value.isPadded() || value.hasMixedScales() ? numerics.text(value) : value;
             case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
             case OTHER -> {
                 if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {
@@ -205,6 +208,7 @@ final class Conversions {
         // A constant such as 1e30 would make all of them DOUBLEs, and a parameter's scale is not known.
         boolean hasWide = given.stream().anyMatch(value -> value.sqlType().startsWith("DECIMAL(38,"));
         List<Term> values = given.stream()
+                .map(value -> value.string() == null ? value : toNumeric(value))
                 .map(value ->
                         (value.isPadded() && value.sqlType().equals("DOUBLE")) || (hasWide && value.hasOpenScale())
                                 ? numerics.of(numerics.digits(value))

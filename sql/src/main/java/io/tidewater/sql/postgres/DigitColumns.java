@@ -35,10 +35,12 @@ final class DigitColumns {
             if (!isAdding && !isNeeded) {
                 isNeeded = true;
                 // It may come from a subquery in turn.
-                value.spelling();
+                carried(value);
             }
             return isAdded
-                    ? Term.of(relation.isEmpty() ? Expr.Name.of(name) : Expr.Name.of(relation, name), "TEXT")
+                    ? Term.of(
+                            relation.isEmpty() ? Expr.Name.of(name) : Expr.Name.of(relation, name),
+                            value.hasMixedScales() ? "INTEGER" : "TEXT")
                     : null;
         }
     }
@@ -46,6 +48,11 @@ final class DigitColumns {
     private final List<Origin> origins = new ArrayList<>();
     private final IdentityHashMap<Query, Map<Integer, Origin>> bySubquery = new IdentityHashMap<>();
     private boolean isAdding;
+
+    /** With {@link MixedScales}, the DECIMAL has the digits and only the scale is carried. */
+    private static @Nullable Term carried(Term value) {
+        return value.hasMixedScales() ? value.scale().orElse(null) : value.spelling();
+    }
 
     /** Ends the first translation, and tells whether a second is worthwhile. */
     boolean startAdding() {
@@ -87,7 +94,7 @@ final class DigitColumns {
                             && origin.isNeeded
                             && !origin.isVisible
                             && !value.traits().isVolatile()
-                    ? value.spelling()
+                    ? carried(value)
                     : null;
             if (digits != null) {
                 origin.isAdded = true;

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -63,7 +64,9 @@ final class Expressions {
                 if (rewrites) {
                     names.requireOneMeaning(name.path());
                 }
-                yield column(name, names).spelledBy(() -> digitColumn(name, names));
+                yield column(name, names)
+                        .spelledBy(() -> digitColumn(name, names, Term::isPadded))
+                        .scaledBy(() -> digitColumn(name, names, Term::hasMixedScales));
             }
             case Expr.Positional(int index) ->
                 reference(
@@ -80,7 +83,9 @@ final class Expressions {
             case Expr.Subquery subquery -> subquery(subquery, names);
             default -> {
                 Term term = compound(expr, names, rewrites);
-                yield term.digits() != null && isGroupKey(expr, names) ? term.withoutDigits() : term;
+                yield term.digits() != null && isGroupKey(expr, names)
+                        ? term.withoutDigits()
+                        : term.losingScaleIf(() -> isGroupKey(expr, names));
             }
         };
     }
@@ -91,11 +96,10 @@ final class Expressions {
     }
 
     /** Equal numbers may have different digits, so a column that makes groups has none. */
-    private Optional<Term> digitColumn(Expr.Name name, Namespace names) {
+    private Optional<Term> digitColumn(Expr.Name name, Namespace names, Predicate<Term> lacksScale) {
         Expr bare = unqualified(name);
         return names.inFrom(name.path())
-                .filter(column ->
-                        column.value().origin() != null && column.value().isPadded())
+                .filter(column -> column.value().origin() != null && lacksScale.test(column.value()))
                 .filter(_ -> groupKeys.getOrDefault(names, List.of()).stream()
                         .noneMatch(key -> unqualified(key).contains(bare::equals)))
                 .flatMap(column ->
@@ -187,6 +191,7 @@ final class Expressions {
                                 .map(found -> found.referredToAs(expr, true).kind())
                                 .orElse(Kind.INVALID))
                 .paddedIf(() -> target.get().filter(Term::isPadded).isPresent())
+                .mixedIf(() -> target.get().filter(Term::hasMixedScales).isPresent())
                 .openIf(() -> target.get().filter(Term::hasOpenScale).isPresent());
     }
 

@@ -59,7 +59,16 @@ final class Numerics {
                         "CAST($1 + CAST(0 AS DECIMAL(19,0)) AS TEXT)",
                         terms.describedAs(value.withKind(Kind.UNKNOWN), decimal(SCALE)))
                 : terms.cast(value, "TEXT");
+        if (value.hasMixedScales()) {
+            return value.scale()
+                    .map(scale -> compute("rescale", text, digits(scale)))
+                    .orElseGet(() -> compute("at most", text, 0));
+        }
         return value.isPadded() ? compute("unpad", text, 0) : text;
+    }
+
+    Term scale(Term value) {
+        return terms.cast(compute("scale", digits(value), 0), "INTEGER");
     }
 
     /** The {@code numeric} that has these digits. */
@@ -210,7 +219,8 @@ final class Numerics {
         }
         Term square = value.isPadded() || 2 * Conversions.scaleOf(value) > HIGH_PLACES
                 ? arithmetic("*", value, value)
-                : terms.fill("$1 * CAST(1 AS DECIMAL(19,0)) * $1", value);
+                : new MixedScales(terms)
+                        .arithmetic(terms.fill("$1 * CAST(1 AS DECIMAL(19,0)) * $1", value), "*", value, value);
         Term spread = compute("-", compute("*", count, sum(square, over)), compute("*", sum, sum));
         Term pairs = compute("*", count, name.endsWith("_pop") ? count : compute("-", count, 1));
         Term variance = compute("variance", spread, terms.fill("nullif($1, '0')", pairs));
@@ -220,11 +230,11 @@ final class Numerics {
     private Term sum(Term value, BiFunction<String, Term, Term> over) {
         Term digits = value.spelling();
         if (digits == null || value.traits().isVolatile()) {
-            return digits(over.apply("sum", value));
+            return digits(new MixedScales(terms).sum(over.apply("sum", value), value, over));
         }
         Term high = over.apply("sum", terms.cast(compute("trunc", digits, HIGH_PLACES), decimal(HIGH_PLACES)));
         Term low = over.apply("sum", fitted(compute("beyond", digits, HIGH_PLACES), LOW_PLACES));
-        Term scale = over.apply("max", terms.cast(compute("scale", digits, 0), "INTEGER"));
+        Term scale = over.apply("max", scale(value));
         Term total = compute("+", digits(high), compute("*", digits(low), terms.string("1e-" + HIGH_PLACES)));
         return compute("rescale", total, digits(scale));
     }

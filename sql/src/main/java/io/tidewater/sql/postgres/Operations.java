@@ -16,11 +16,13 @@ final class Operations {
     private final Terms terms;
     private final Conversions conversions;
     private final Numerics numerics;
+    private final MixedScales scales;
 
     Operations(Terms terms) {
         this.terms = terms;
         conversions = new Conversions(terms);
         numerics = new Numerics(terms);
+        scales = new MixedScales(terms);
     }
 
     Term translate(Operator operator, List<Term> operands) {
@@ -42,8 +44,14 @@ final class Operations {
                         ? numerics.of(terms.operation(
                                 operator,
                                 operands.stream().map(numerics::digits).toList()))
-                        : terms.asNumberOf(terms.operation(operator, conversions.withCommonScale(operands)), operands);
-            case ARRAY -> terms.operation(operator, conversions.inOneColumn(operands));
+                        : scales.firstOf(
+                                terms.asNumberOf(
+                                        terms.operation(operator, conversions.withCommonScale(operands)), operands),
+                                operands,
+                                index -> terms.operation(Operator.IS_NOT_NULL, List.of(operands.get(index))));
+            case ARRAY ->
+                terms.operation(operator, conversions.inOneColumn(operands))
+                        .mixedIf(() -> MixedScales.differ(operands));
             case CASE -> choice(operands);
             case ELEMENT, SLICE -> subscript(operator, operands);
             case ARROW -> Overloads.apply("->", operands, terms).orElseGet(() -> terms.operation(operator, operands));
@@ -139,7 +147,9 @@ final class Operations {
             changed.set(places.get(index), results.get(index));
         }
         Term chosen = terms.operation(Operator.CASE, changed);
-        return vary ? numerics.of(chosen) : terms.asNumberOf(chosen, results);
+        return vary
+                ? numerics.of(chosen)
+                : scales.firstOf(terms.asNumberOf(chosen, results), given, index -> operands.get(2 * index));
     }
 
     /** DuckDB counts a negative subscript from the end. */

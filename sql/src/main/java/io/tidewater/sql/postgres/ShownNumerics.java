@@ -41,7 +41,7 @@ final class ShownNumerics {
                     && Identifiers.same(label, path.getFirst());
             Predicate<Order> isKey = key -> isLabel.test(key.value())
                     || Exprs.ordinal(key.value(), items.size()).orElse(-1) == place;
-            if (value.digits() == null
+            if ((value.digits() == null && (isStored || value.scale().isEmpty()))
                     || value.traits().isVolatile()
                     || isUsed(select, index, isLabel)
                     || keys.stream()
@@ -56,7 +56,10 @@ final class ShownNumerics {
                                     ResultColumn.NUMERIC_TEXT),
                             label));
             keys.replaceAll(key -> isKey.test(key)
-                    ? new Order(numerics.sortKey(value).expr(), key.descending(), key.nullsFirst())
+                    ? new Order(
+                            (value.digits() == null ? value : numerics.sortKey(value)).expr(),
+                            key.descending(),
+                            key.nullsFirst())
                     : key);
         }
         return new Query(query.ctes(), select.withItems(items), keys, query.limit());

@@ -32,6 +32,9 @@ final class Term {
     private WholeQuotients.@Nullable Operands quotientOf;
     private BooleanSupplier findPadded = () -> false;
     private @Nullable Boolean isPadded;
+    private BooleanSupplier findMixedScales = () -> false;
+    private @Nullable Boolean hasMixedScales;
+    private Supplier<Optional<Term>> findScale = Optional::empty;
     private BooleanSupplier findOpenScale = () -> false;
     private @Nullable Boolean hasOpenScale;
     private @Nullable String sqlType;
@@ -77,6 +80,8 @@ final class Term {
         term.digits = digits;
         term.findSpelling = findSpelling;
         term.findPadded = this::isPadded;
+        term.findMixedScales = this::hasMixedScales;
+        term.findScale = findScale;
         term.findOpenScale = this::hasOpenScale;
         return term;
     }
@@ -149,6 +154,37 @@ final class Term {
         return isPadded;
     }
 
+    /** Whether it is a plain DECIMAL, or a list of them, whose values may have fewer places than its type. See {@link MixedScales}. */
+    boolean hasMixedScales() {
+        if (hasMixedScales == null) {
+            hasMixedScales = findMixedScales.getAsBoolean() && sqlType().startsWith("DECIMAL") && !isPadded();
+        }
+        return hasMixedScales;
+    }
+
+    /** Changes this term, which must be new. */
+    Term mixedIf(BooleanSupplier condition) {
+        findMixedScales = condition;
+        return this;
+    }
+
+    /** Each value's own scale, if they are mixed and it is known. */
+    Optional<Term> scale() {
+        return hasMixedScales() ? findScale.get() : Optional.empty();
+    }
+
+    /** Changes this term, which must be new. */
+    Term scaledBy(Supplier<Optional<Term>> scale) {
+        findScale = scale;
+        return this;
+    }
+
+    /** Changes this term. */
+    Term losingScaleIf(BooleanSupplier condition) {
+        Supplier<Optional<Term>> known = findScale;
+        return scaledBy(() -> condition.getAsBoolean() ? Optional.empty() : known.get());
+    }
+
     /** Whether a parameter's value may give it more places than its type tells. */
     boolean hasOpenScale() {
         if (hasOpenScale == null) {
@@ -200,6 +236,7 @@ final class Term {
                         this::sqlType,
                         () -> string() == null ? kind() : Kind.TEXT)
                 .paddedIf(this::isPadded)
+                .mixedIf(this::hasMixedScales)
                 .openIf(this::hasOpenScale);
         term.origin = origin;
         return term;

@@ -155,6 +155,8 @@ final class Terms {
         term.openIf(() -> !(term.expr() instanceof Expr.Cast)
                 && operands.stream().anyMatch(Term::hasOpenScale)
                 && (term.kind() == Kind.NUMERIC || term.kind() == Kind.UNKNOWN || common(operands) == Kind.NUMERIC));
+        term.mixedIf(
+                () -> !(term.expr() instanceof Expr.Cast) && operands.stream().anyMatch(Term::hasMixedScales));
         return term.paddedIf(() -> operands.stream()
                 .anyMatch(operand -> operand.isPadded()
                         && term.kind() == Kind.NUMERIC
@@ -180,7 +182,7 @@ final class Terms {
                             : byType.keySet().stream().findAny().orElse("TEXT");
                 },
                 null);
-        return asNumberOf(scaledLike(any, alternatives), alternatives);
+        return asNumberOf(scaledLike(any, alternatives), alternatives).mixedIf(() -> MixedScales.differ(alternatives));
     }
 
     /** If the operands are numbers, the term has the type that is common to them. */

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  *
  * <p>A number that passed through a DECIMAL has lost its scale, and ends in {@code e0}. PostgreSQL could round its quotient at any place
  * from the 16th digit on, so that is a range, {@code low:high}. A range fails unless rounding or a comparison makes one value of it.
+ * A number that ends in {@code e+0} has at most the scale that it shows, which is enough for most quotients.
  */
 public final class NumericFunctions implements ScalarFunction.Library {
     private static final int MIN_SIGNIFICANT_DIGITS = 16;
@@ -32,6 +35,7 @@ public final class NumericFunctions implements ScalarFunction.Library {
     private static final int GROUP = 4;
 
     private static final String NO_SCALE = "e0";
+    private static final String SCALE_AT_MOST = "e+0";
     private static final Set<String> ROUNDS_BY_SCALE = Set.of("/", "variance", "sqrt", "^", "pow", "power");
     private static final Set<String> SETS_SCALE =
             Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign", "compare", "fit", "shown");
@@ -57,6 +61,9 @@ public final class NumericFunctions implements ScalarFunction.Library {
     }
 
     private static String apply(String operation, String left, String right) {
+        if (left.endsWith(SCALE_AT_MOST) || right.endsWith(SCALE_AT_MOST)) {
+            return applyAtAnyScale(operation, left, right);
+        }
         boolean isSure = isSure(left) && isSure(right);
         if (!isSure
                 && (operation.equals("text")
@@ -67,11 +74,29 @@ public final class NumericFunctions implements ScalarFunction.Library {
         return switch (operation) {
             case "sort key" -> sortKey(parse(left));
             case "unpad" -> withoutScale(parse(left));
+            case "at most" -> left + SCALE_AT_MOST;
             case "scale" -> Integer.toString(isSure ? parse(left).scale() : MAX_DIGITS);
             case "rescale" -> apply(places(parse(right)) == MAX_DIGITS ? "unpad" : "round", left, right);
             default ->
                 isSure ? compute(operation, parse(left), parse(right)).toPlainString() : range(operation, left, right);
         };
+    }
+
+    /** What is the same at the least and the greatest scale is the same between them. */
+    private static String applyAtAnyScale(String operation, String left, String right) {
+        Function<UnaryOperator<String>, String> with = reading -> apply(
+                operation,
+                left.endsWith(SCALE_AT_MOST) ? reading.apply(left) : left,
+                right.endsWith(SCALE_AT_MOST) ? reading.apply(right) : right);
+        String longest = with.apply(number -> parse(number).toPlainString());
+        String shortest =
+                with.apply(number -> parse(number).stripTrailingZeros().toPlainString());
+        if (longest.equals(shortest) || operation.equals("shown")) {
+            return longest;
+        }
+        return !operation.equals("text") && isSure(longest) && parse(longest).compareTo(parse(shortest)) == 0
+                ? longest + SCALE_AT_MOST
+                : with.apply(number -> withoutScale(parse(number)));
     }
 
     private static boolean isSure(String number) {
@@ -116,8 +141,9 @@ public final class NumericFunctions implements ScalarFunction.Library {
     }
 
     private static TidewaterException unsure() {
-        return invalid("the last digits depend on the scale of a numeric that a subquery, a view or GROUP BY computed;"
-                + " round that numeric or the result, or cast that numeric to float8");
+        return invalid(
+                "the last digits depend on the scale of a numeric that a subquery, a view, a UNION or GROUP BY computed;"
+                        + " round that numeric or the result, or cast that numeric to float8");
     }
 
     private static BigDecimal compute(String operation, BigDecimal left, BigDecimal right) {
