@@ -64,3 +64,16 @@ Shifting the operands as wide decimals took 0.6 s, and shifting them as DOUBLEs 
 
 asyncpg sends the float 2.675 as 2.67499999999999982236..., which PostgreSQL stores as 2.67. Taking its shortest spelling gave 2.68, and refusing it broke ordinary INSERTs.
 Now such a parameter becomes a constant, or text if it is a whole value of an INSERT. Through DuckDB that text cost 7 ms a row, against 0.3 for a short decimal, so `PlainValues` rounds it.
+
+## A choice among several scales
+
+`coalesce(price, 0)` had the scale of `price`, so its text showed more zeros, and with 18 places its quotient had two more digits than PostgreSQL's. So did CASE, `greatest`, UNION, VALUES, arrays and `lag`.
+A string among the choices was even rounded: `coalesce(price, '1.234567')`. 30 of the statements that were added to `postgres_numeric.sql` differed before the fix.
+
+| Option | Verdict |
+|---|---|
+| Treat the choice as a quotient, and compute on text | Not built. `sum(CASE WHEN ... THEN price ELSE 0 END)` is in most reports, and would call Java three times for each row |
+| Mark its scale as lost | Not built. It refuses `avg(coalesce(price, 0))` |
+| **Keep the DECIMAL, and derive each row's scale as an integer where it shows** | `MixedScales`. A sum gains one `max`. Not timed |
+
+Where that integer cannot be carried, the type's scale is still an upper bound. A quotient is computed at both ends and refused only if they differ, which takes a scale of over 16 or a very large value.
