@@ -14,6 +14,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
+import io.tidewater.peers.fanout.MethodCounts;
 import io.tidewater.peers.fanout.TreeFanout;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
@@ -56,6 +57,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Direct direct = new Direct();
     private final Detours detours;
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final MethodCounts requests =
+            new MethodCounts("peer_requests_total", "Requests and messages from other nodes");
     private final Probes probes = new Probes(this);
     private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
     private final Map<String, String> lastRefusals = new ConcurrentHashMap<>();
@@ -69,11 +72,19 @@ public final class SocketPeers implements Peers, AutoCloseable {
         this.network = network;
         this.dispatcher = dispatcher;
         dispatcher.carryLanesOn(network);
-        dispatcher.screenNodes(this::screen);
+        dispatcher.screenNodes((caller, method) -> {
+            requests.count(method.name());
+            screen(caller, method);
+        });
         dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         this.detours = new Detours(nodeId, direct);
         detours.serveOn(this);
         this.fanout = new TreeFanout(nodeId, this, network.loops());
+    }
+
+    public void publishTo(TreeFanout.Gauges metrics) {
+        requests.publishTo(metrics);
+        fanout.publishTo(metrics);
     }
 
     @Override

@@ -153,7 +153,7 @@ public final class Node implements AutoCloseable {
                         .map(table -> table.definition().name())
                         .orElse(Long.toString(id)));
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
-        peers.fanout().publishTo(context.metrics()::gauge);
+        peers.publishTo(context.metrics()::gauge);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
         EnginePart engine = own(interposer.startEngine(context, objects.cache()));
         LakePart lake = own(LakePart.start(

@@ -132,9 +132,10 @@ final class Answerer {
     }
 
     private CompletableFuture<Answer> answer(Call call) {
-        traffic.served.increment();
         try {
-            return route(call.question().methodId()).answer(call);
+            Route<?, ?, ?> route = route(call.question().methodId());
+            traffic.served.count(route.method().name());
+            return route.answer(call);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

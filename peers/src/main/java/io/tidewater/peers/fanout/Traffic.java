@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** What a node has sent as an asker or a relay, what came back, and what it has answered itself. */
 final class Traffic {
     final LongAdder reroutes = new LongAdder();
-    final LongAdder served = new LongAdder();
+    final MethodCounts served =
+            new MethodCounts("fanout_served_total", "Calls from other nodes that this node answered itself");
     private final LongAdder roundTrips = new LongAdder();
     private final LongAdder calls = new LongAdder();
     private final LongAdder bytes = new LongAdder();
@@ -38,6 +39,6 @@ final class Traffic {
         metrics.gauge("fanout_round_trips_total", "Round trips that carried those calls", roundTrips::sum);
         metrics.gauge("fanout_bytes_total", "Bytes of those calls and their answers", bytes::sum);
         metrics.gauge("fanout_reroutes_total", "Calls that were sent again because a relay failed", reroutes::sum);
-        metrics.gauge("fanout_served_total", "Calls from other nodes that this node answered itself", served::sum);
+        served.publishTo(metrics);
     }
 }
