@@ -37,7 +37,8 @@ public final class Duties {
                 state.incarnation(),
                 members,
                 state.tables(),
-                state.cluster().history());
+                state.cluster().history(),
+                state.cluster().reads());
     }
 
     public static Member without(Member member, Member.Role role) {

@@ -5,6 +5,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.ByteArrayInputStream;
@@ -41,7 +42,8 @@ public record Change(
         @Nullable List<String> ring,
         @Nullable Map<String, String> credentials,
         @Nullable Ledger ledger,
-        @Nullable History history) {
+        @Nullable History history,
+        @Nullable ReadPlacement reads) {
     private static final byte PLAIN_FORMAT = 1;
     private static final byte DEFLATED_FORMAT = 2;
 
@@ -78,7 +80,8 @@ public record Change(
                 ifChanged(from.ring(), to.ring()),
                 ifChanged(from.credentials(), to.credentials()),
                 ifChanged(from.ledger(), to.ledger()),
-                ifChanged(from.cluster().history(), to.cluster().history()));
+                ifChanged(from.cluster().history(), to.cluster().history()),
+                ifChanged(from.cluster().reads(), to.cluster().reads()));
     }
 
     public static Change decode(byte[] bytes) {
@@ -134,7 +137,8 @@ public record Change(
                         incarnation,
                         merge(base.members(), newMembers, removedMembers),
                         merge(base.tables(), newTables, droppedTables),
-                        historyAfter(base.cluster(), newLedger)),
+                        historyAfter(base.cluster(), newLedger),
+                        Objects.requireNonNullElse(reads, base.cluster().reads())),
                 Objects.requireNonNullElse(ring, base.ring()),
                 Objects.requireNonNullElse(credentials, base.credentials()),
                 newLedger);

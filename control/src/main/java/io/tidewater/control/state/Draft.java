@@ -4,6 +4,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ public final class Draft {
     private Map<String, String> credentials;
     private Ledger ledger;
     private History history;
+    private ReadPlacement reads;
 
     public Draft(ControlState base) {
         this.base = base;
@@ -102,6 +104,7 @@ public final class Draft {
         credentials = base.credentials();
         ledger = base.ledger();
         history = base.cluster().history();
+        reads = base.cluster().reads();
     }
 
     /**
@@ -114,6 +117,7 @@ public final class Draft {
             tables.clear();
             ring = List.of();
             ledger = Ledger.EMPTY;
+            reads = ReadPlacement.NONE;
         }
         incarnation = newIncarnation;
         version = newVersion;
@@ -156,6 +160,14 @@ public final class Draft {
         ring = List.copyOf(value);
     }
 
+    public ReadPlacement reads() {
+        return reads;
+    }
+
+    public void setReads(ReadPlacement value) {
+        reads = value;
+    }
+
     public Map<String, String> credentials() {
         return credentials;
     }
@@ -182,14 +194,17 @@ public final class Draft {
         tables.forEach((id, table) -> placements.put(
                 id, new TablePlacement(table.definition, table.assignments, table.committer, table.committerTerm)));
         ControlState unnumbered = new ControlState(
-                new ClusterState(base.version(), incarnation, members, placements, history), ring, credentials, ledger);
+                new ClusterState(base.version(), incarnation, members, placements, history, reads),
+                ring,
+                credentials,
+                ledger);
         if (unnumbered.equals(base)) {
             return Change.between(base, base);
         }
         return Change.between(
                 base,
                 new ControlState(
-                        new ClusterState(version, incarnation, members, placements, history),
+                        new ClusterState(version, incarnation, members, placements, history, reads),
                         ring,
                         credentials,
                         ledger));

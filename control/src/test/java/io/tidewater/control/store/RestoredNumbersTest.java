@@ -92,6 +92,7 @@ class RestoredNumbersTest {
                         null,
                         null,
                         Ledger.EMPTY.withClusterId(77),
+                        null,
                         null)
                 .applyTo(ControlState.EMPTY);
 

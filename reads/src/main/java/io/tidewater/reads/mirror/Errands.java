@@ -7,7 +7,6 @@ import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +23,6 @@ final class Errands {
 
     /** Where there are no twins the general path is cheap, and a read takes it after this much more. */
     private static final long LONE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** With fewer reads a second, most would open a connection to their owner, or find it cold. They go through a hub. */
-    private static final int DIRECT_READS_PER_SECOND = 20;
 
     /** One shard of a subject, as the cluster stood. */
     static final class Shard {
@@ -45,27 +41,20 @@ final class Errands {
         }
     }
 
-    private final Sources sources;
     private final Peers peers;
     private final EventExecutor loop;
-    private final Routes routes;
     private final Trickle trickle;
-    private final Rate rate = new Rate(System.nanoTime());
 
     /** After this an owner's twin is asked too. */
     private final HedgeDelay hedgeDelay = new HedgeDelay(FIND_MILLIS);
 
-    Errands(Sources sources, EventExecutor loop, Routes routes) {
-        this.trickle = new Trickle(() -> sources.cluster().state().members().size(), System.nanoTime());
-        this.sources = sources;
+    Errands(Sources sources, EventExecutor loop) {
+        this.trickle = new Trickle(() -> sources.cluster().state().readers().size(), System.nanoTime());
         this.peers = sources.node().peers();
         this.loop = loop;
-        this.routes = routes;
-        peers.serve(MirrorProtocol.PASS_FIND, (find, _) -> callDirectly(find.owner(), find.wanted()));
     }
 
     void run(Shard shard, WaitingReads.Read read) {
-        rate.add(1);
         dispatch(shard, read, false);
     }
 
@@ -103,20 +92,6 @@ final class Errands {
         }
     }
 
-    private CompletableFuture<MirrorProtocol.Reply> call(String owner, Wanted wanted, int row) {
-        long now = System.nanoTime();
-        String hub = peers.fanout().isDirect() || rate.perSecond(now) >= DIRECT_READS_PER_SECOND
-                ? owner
-                : routes.among(sources.cluster().state().members()).hubFor(owner, row, now);
-        return hub.equals(owner)
-                ? callDirectly(owner, wanted)
-                : peers.call(hub, MirrorProtocol.PASS_FIND, new MirrorProtocol.Find(owner, wanted), FIND_MILLIS);
-    }
-
-    private CompletableFuture<MirrorProtocol.Reply> callDirectly(String owner, Wanted wanted) {
-        return peers.call(owner, MirrorProtocol.FIND, wanted, FIND_MILLIS);
-    }
-
     /** One read. The first owner to find its rows answers it. */
     private final class Errand {
         private final Shard shard;
@@ -147,7 +122,6 @@ final class Errands {
                 leaveOrPark();
                 return;
             }
-            // Each owner has its own row of hubs, so that no one node carries both questions.
             int side = (first + asked++) % shard.owners.size();
             long lateNanos = hedgeDelay.nanos();
             if (asked < shard.owners.size()) {
@@ -157,7 +131,8 @@ final class Errands {
             } else {
                 timer = loop.schedule(() -> end(null), read.untilNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
             }
-            call(shard.owners.get(side), read.wanted(), side).whenCompleteAsync((reply, _) -> hear(reply), loop);
+            peers.call(shard.owners.get(side), MirrorProtocol.FIND, read.wanted(), FIND_MILLIS)
+                    .whenCompleteAsync((reply, _) -> hear(reply), loop);
         }
 
         private void leaveOrPark() {

@@ -42,7 +42,7 @@ public final class MirrorService implements AutoCloseable {
         Routes routes = new Routes(sources.node().nodeId());
 
         this.mirrors = new Mirrors(sources, new Puller(sources, loop, routes), loaders);
-        this.errands = new Errands(sources, loop, routes);
+        this.errands = new Errands(sources, loop);
         sources.cluster().prepareForQueriesBy(new Handover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()

@@ -20,6 +20,20 @@ final class Owners {
 
     private Owners() {}
 
+    /** The nodes that serve short reads, in the order of their IDs. */
+    static List<String> readers(ClusterState state) {
+        return state.readers().stream().map(Member::id).toList();
+    }
+
+    /** The hubs that are on duty. There may be none. */
+    static List<String> hubs(ClusterState state) {
+        return state.reads().hubs().stream()
+                .map(state.members()::get)
+                .filter(member -> member != null && member.isOnDuty())
+                .map(Member::id)
+                .toList();
+    }
+
     /** A view's recent rows are few, and are not divided. */
     static int shardCount(ClusterState state, Subject subject) {
         return subject.viewId() != 0

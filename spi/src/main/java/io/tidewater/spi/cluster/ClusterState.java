@@ -3,6 +3,7 @@ package io.tidewater.spi.cluster;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -21,11 +22,34 @@ public record ClusterState(
         long incarnation,
         Map<String, Member> members,
         Map<Long, TablePlacement> tables,
-        History history) {
+        History history,
+        ReadPlacement reads) {
     public static final ClusterState UNKNOWN = new ClusterState(0, 0, Map.of(), Map.of());
 
     public ClusterState(long version, long incarnation, Map<String, Member> members, Map<Long, TablePlacement> tables) {
         this(version, incarnation, members, tables, History.NONE);
+    }
+
+    public ClusterState(
+            long version,
+            long incarnation,
+            Map<String, Member> members,
+            Map<Long, TablePlacement> tables,
+            History history) {
+        this(version, incarnation, members, tables, history, ReadPlacement.NONE);
+    }
+
+    /** The query nodes that are up and serve short reads, in the order of their IDs. */
+    public List<Member> readers() {
+        List<Member> chosen = queryNodes(reads.readers().stream().map(members::get));
+        return chosen.isEmpty() ? queryNodes(members.values().stream()) : chosen;
+    }
+
+    private static List<Member> queryNodes(Stream<Member> among) {
+        return among.filter(member -> member != null
+                        && member.state() == Member.State.UP
+                        && member.roles().contains(Member.Role.QUERY))
+                .toList();
     }
 
     /** Names are compared without regard to case. Tables, views and indexes share one namespace. */
