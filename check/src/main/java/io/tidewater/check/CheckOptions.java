@@ -75,6 +75,12 @@ public final class CheckOptions {
             description = "Run the nodes from the jars in this folder, such as another release's lib.")
     private @Nullable Path lib;
 
+    @Option(
+            names = "--other-lib",
+            paramLabel = "D",
+            description = "The jars of a second build, to which other-build and rolling-upgrade move nodes, and back.")
+    private @Nullable Path otherLib;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Of the table. Default: 12")
     int partitions = 12;
 
@@ -100,7 +106,8 @@ public final class CheckOptions {
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
                     + " minority-cut, late-news, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks,"
                     + " running-survivors, paused-survivors, stopped-survivors, disk-from-before-restore,"
-                    + " all-disks-from-before-restore, second-cluster, stutter, kill-engine, drain, replace and store.")
+                    + " all-disks-from-before-restore, second-cluster, stutter, kill-engine, drain, replace, store,"
+                    + " other-build and rolling-upgrade.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
@@ -128,9 +135,10 @@ public final class CheckOptions {
         return open;
     }
 
-    /** What to put before a node's command, so that it runs the build under test. */
-    public List<String> buildLauncher() {
-        return lib == null ? List.of() : List.of("env", "CLASSPATH=" + lib.toAbsolutePath() + "/*");
+    /** What to put before a node's command, so that it runs the build under test, or the other. */
+    public List<String> buildLauncher(boolean isOther) {
+        Path jars = isOther ? otherLib : lib;
+        return jars == null ? List.of() : List.of("env", "CLASSPATH=" + jars.toAbsolutePath() + "/*");
     }
 
     KeyType keyType() {
@@ -156,15 +164,18 @@ public final class CheckOptions {
         if (finders < 0) {
             throw new IllegalArgumentException("--finders cannot be negative");
         }
-        if (lib != null && !Files.isDirectory(lib)) {
-            throw new IllegalArgumentException("--lib must be a folder of jars, and there is none at " + lib);
+        for (Path jars : Arrays.asList(lib, otherLib)) {
+            if (jars != null && !Files.isDirectory(jars)) {
+                throw new IllegalArgumentException(
+                        "--lib and --other-lib must be a folder of jars, and there is none at " + jars);
+            }
         }
         if ((voters != 3 && voters != 5) || voters > nodes) {
             throw new IllegalArgumentException("--voters must be 3 or 5, and at most --nodes");
         }
         if (!faultKinds().stream().allMatch(this::isPossible)) {
             throw new IllegalArgumentException(
-                    "drain needs --nodes 4 or more, minority-cut 5 or more, and replace and the survivors a node that is no voter");
+                    "other-build and rolling-upgrade need --other-lib, drain needs --nodes 4 or more, minority-cut 5 or more, and replace and the survivors a node that is no voter");
         }
     }
 
@@ -173,6 +184,7 @@ public final class CheckOptions {
             case DRAIN -> nodes > REPLICAS;
             case MINORITY_CUT -> nodes >= 5;
             case REPLACE, RUNNING_SURVIVORS, PAUSED_SURVIVORS, STOPPED_SURVIVORS -> nodes > voters;
+            case OTHER_BUILD, ROLLING_UPGRADE -> otherLib != null;
             default -> true;
         };
     }
@@ -209,6 +221,9 @@ public final class CheckOptions {
         }
         if (lib != null) {
             arguments.add("--lib=" + lib);
+        }
+        if (otherLib != null) {
+            arguments.add("--other-lib=" + otherLib);
         }
         settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         return arguments;

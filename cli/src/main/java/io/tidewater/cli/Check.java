@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,11 +37,12 @@ final class Check extends CheckCommand {
             settings.putIfAbsent("cluster.secret", Secrets.random());
         }
         Plan plan = planOf(options.nodes(), options.port(), settings).withVoters(options.voters());
+        Set<String> onOtherBuild = ConcurrentHashMap.newKeySet();
         LocalCluster cluster = LocalCluster.create(directory, plan)
                 .launchingWith(name -> name.equals(LocalCluster.STORE)
                         ? List.of()
-                        : join(launcher.apply(name), options.buildLauncher()));
-        return LocalTestbed.of(cluster, () -> secondCluster(cluster, options));
+                        : join(launcher.apply(name), options.buildLauncher(onOtherBuild.contains(name))));
+        return LocalTestbed.of(cluster, onOtherBuild, () -> secondCluster(cluster, options));
     }
 
     /** It runs at a low priority, so that the first does not fail for want of processors. */
@@ -54,7 +57,7 @@ final class Check extends CheckCommand {
         Path directory = first.directory().resolve("second");
         return LocalCluster.find(directory)
                 .orElseGet(() -> LocalCluster.create(directory, planOf(Plan.VOTERS, port, settings)))
-                .launchingWith(_ -> join(List.of("nice", "-n", "5"), options.buildLauncher()));
+                .launchingWith(_ -> join(List.of("nice", "-n", "5"), options.buildLauncher(false)));
     }
 
     private static Plan planOf(int nodes, int port, Map<String, String> settings) {
@@ -81,19 +84,20 @@ final class Check extends CheckCommand {
             List<String> nodes,
             Map<String, URI> urls,
             @Nullable String adminKey,
+            Set<String> onOtherBuild,
             Supplier<LocalCluster> second)
             implements Testbed {
-        static LocalTestbed of(LocalCluster cluster, Supplier<LocalCluster> second) {
+        static LocalTestbed of(LocalCluster cluster, Set<String> onOtherBuild, Supplier<LocalCluster> second) {
             // The cluster reads its plan from disk for each address, which is too slow for every request.
             Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
             Plan plan = cluster.plan();
             return new LocalTestbed(
-                    cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), second);
+                    cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), onOtherBuild, second);
         }
 
         @Override
         public Testbed secondCluster() {
-            return of(second.get(), second);
+            return of(second.get(), Set.of(), second);
         }
 
         @Override
@@ -129,6 +133,15 @@ final class Check extends CheckCommand {
         @Override
         public void start(String name) {
             cluster.start(name);
+        }
+
+        @Override
+        public void useOtherBuild(String node, boolean isOther) {
+            if (isOther) {
+                onOtherBuild.add(node);
+            } else {
+                onOtherBuild.remove(node);
+            }
         }
 
         @Override

@@ -13,15 +13,17 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = {
-            "Drain or remove a node, or decide a recovery that waits.",
+            "Drain or remove a node, finish an upgrade, or decide a recovery that waits.",
             "  drain NODE          move its partitions to other nodes",
             "  undrain NODE        let it hold partitions again",
             "  remove NODE         take it out of the cluster",
+            "  raise-level         finish an upgrade, so that no node can go back",
             "  declare-gone NODE   let recoveries go on without its disk",
             "  discard-logs        restore from the store although some logs survive"
         })
 final class ClusterCommand extends Subcommand {
-    private static final List<String> ACTIONS = List.of("drain", "undrain", "remove", "declare-gone", "discard-logs");
+    private static final List<String> ACTIONS =
+            List.of("drain", "undrain", "remove", "raise-level", "declare-gone", "discard-logs");
 
     @Parameters(index = "0", paramLabel = "ACTION", description = "One of those above.")
     private String action;
@@ -29,7 +31,9 @@ final class ClusterCommand extends Subcommand {
     @Parameters(index = "1", arity = "0..1", paramLabel = "NODE", description = "The node's ID.")
     private @Nullable String node;
 
-    @Option(names = "--confirm", description = "Go ahead with an action that can lose rows. Without it, see the risk.")
+    @Option(
+            names = "--confirm",
+            description = "Go ahead with an action that cannot be undone. Without it, see the risk.")
     private boolean confirm;
 
     @Option(
@@ -48,7 +52,7 @@ final class ClusterCommand extends Subcommand {
         if (!ACTIONS.contains(action)) {
             throw new IllegalArgumentException("ACTION is one of " + String.join(", ", ACTIONS));
         }
-        if (action.equals("discard-logs") != (node == null)) {
+        if ((action.equals("discard-logs") || action.equals("raise-level")) != (node == null)) {
             throw new IllegalArgumentException(action + (node == null ? " needs a node's ID" : " is for all nodes"));
         }
         ObjectNode request = Api.object().put("confirm", confirm);

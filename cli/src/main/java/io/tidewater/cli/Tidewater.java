@@ -7,6 +7,7 @@ import io.tidewater.cli.api.Http;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LaunchException;
 import io.tidewater.cli.output.StrictOutput;
+import io.tidewater.core.Build;
 import io.tidewater.core.TidewaterException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -24,7 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code tidewater} command. */
 @Command(
         name = "tidewater",
-        version = "tidewater 0.4.0",
+        version = "tidewater " + Build.RELEASE,
         description = "A streaming lakehouse in which every stage says how far it has caught up.",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,

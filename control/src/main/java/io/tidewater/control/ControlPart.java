@@ -55,6 +55,8 @@ public final class ControlPart implements AutoCloseable {
             "No row is at risk. Each partition on this node pauses briefly while its leader and replicas move.";
     public static final String REMOVE_RISK =
             "No row is at risk: only a stopped node that holds no replicas is removed. If it starts again, it joins as new.";
+    public static final String RAISE_LEVEL_RISK =
+            "No row is at risk, but it cannot be undone: a release without this feature level can no longer run a node, or restore a later backup.";
     public static final String DISCARD_LOGS_RISK =
             "Every row that is not durable in the object store is lost for good, including those acknowledged as replicated."
                     + " If a restore is waiting, it goes ahead and ends any other cluster that uses the same bucket and prefix.";
@@ -164,7 +166,7 @@ public final class ControlPart implements AutoCloseable {
         link.reportMemory(context.memoryBytes());
         link.reportCold(self.cold());
         // The first listener, so the folder has its ID before any log takes a row.
-        link.subscribe(state -> joining.joined(link.clusterId(), state));
+        link.subscribe(state -> joining.joined(link.clusterId(), link.featureLevel(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated, joining.folder());
         joining.disproved().thenRun(link::abandon);
@@ -285,6 +287,11 @@ public final class ControlPart implements AutoCloseable {
     /** Forgets a node. See {@link #REMOVE_RISK}. */
     public CompletableFuture<Void> remove(String nodeId, Deadline deadline) {
         return link.request(new Command.Remove(nodeId), deadline);
+    }
+
+    /** Lets the nodes use the messages and formats of a later feature level. See {@link #RAISE_LEVEL_RISK}. */
+    public CompletableFuture<Void> raiseLevel(int level, Deadline deadline) {
+        return link.request(new Command.RaiseLevel(level), deadline);
     }
 
     /** Lets a restore go ahead, and nodes join, although logs or nodes of another incarnation survive. See {@link #DISCARD_LOGS_RISK}. */

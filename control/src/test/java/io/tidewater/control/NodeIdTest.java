@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.ClusterState;
@@ -207,7 +208,8 @@ class NodeIdTest extends ClusterFixture {
                 "second",
                 real.folderId(),
                 false,
-                Member.Duty.ON);
+                Member.Duty.ON,
+                Build.THIS);
 
         nodes.register("n4", copy);
 

@@ -27,7 +27,9 @@ public enum FaultKind {
     KILL_ENGINE(Group.OTHER),
     DRAIN(Group.OTHER),
     REPLACE(Group.OTHER),
-    STORE(Group.OTHER);
+    STORE(Group.OTHER),
+    OTHER_BUILD(Group.PROCESS),
+    ROLLING_UPGRADE(Group.OTHER);
 
     public enum Group {
         PROCESS,

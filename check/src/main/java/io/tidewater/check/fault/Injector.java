@@ -55,6 +55,7 @@ public final class Injector {
     private final Set<String> stopped = new LinkedHashSet<>();
     private final Set<String> paused = new LinkedHashSet<>();
     private final Set<String> drained = new LinkedHashSet<>();
+    private final Set<String> onOtherBuild = new LinkedHashSet<>();
     private int storeFault = -1;
 
     public Injector(
@@ -86,6 +87,8 @@ public final class Injector {
                 stopped.add(node);
                 testbed.stop(node);
             }
+            case OTHER_BUILD -> stopForBuild(node, !onOtherBuild.contains(node));
+            case ROLLING_UPGRADE -> rollBuilds();
             case PAUSE -> {
                 announce(kind, node);
                 paused.add(node);
@@ -170,6 +173,29 @@ public final class Injector {
         }
         stopped.addAll(nodes);
         testbed.kill(nodes);
+    }
+
+    private void stopForBuild(String node, boolean isOther) {
+        announce(FaultKind.RESTART, node + (isOther ? " on the other build" : " on the first build"));
+        stopped.add(node);
+        testbed.stop(node);
+        testbed.useOtherBuild(node, isOther);
+        onOtherBuild.remove(node);
+        if (isOther) {
+            onOtherBuild.add(node);
+        }
+    }
+
+    /** Takes each node in turn to the other build, or back if all run that. */
+    private void rollBuilds() throws IOException {
+        boolean isOther = !onOtherBuild.containsAll(testbed.nodes());
+        for (String node : testbed.nodes()) {
+            stopForBuild(node, isOther);
+            healNodes();
+            if (!progress.awaitRecovery()) {
+                return;
+            }
+        }
     }
 
     /** Mostly too short for a failover, so that followers and twins have to answer for the node. */

@@ -53,7 +53,7 @@ public final class Schedule {
         if (main == FaultKind.STORE) {
             injector.inject(main, any(nodes, random), random.split());
             Pause.millis(random.nextLong(MAX_HOLD_MILLIS, MAX_OUTAGE_MILLIS));
-        } else if (main.group() == Group.RESTORE) {
+        } else if (main.group() == Group.RESTORE || main == FaultKind.ROLLING_UPGRADE) {
             injector.inject(main, any(nodes, random), random.split());
         } else {
             playOnNodes(main, random);

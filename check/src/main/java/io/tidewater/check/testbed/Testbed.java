@@ -39,6 +39,9 @@ public interface Testbed {
     /** Starts the process unless it is running, and does not wait for it. */
     void start(String name);
 
+    /** Chooses which of two builds a node runs from its next start on. */
+    void useOtherBuild(String node, boolean isOther);
+
     /** A planned stop. It returns when the process has ended. */
     void stop(String name);
 

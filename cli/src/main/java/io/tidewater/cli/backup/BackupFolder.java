@@ -1,8 +1,10 @@
 package io.tidewater.cli.backup;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.JsonSeal;
 import io.tidewater.core.TidewaterException;
@@ -77,13 +79,15 @@ record BackupFolder(Path root) {
         }
         byte[] bytes = Files.readAllBytes(indexFile());
         try {
-            int format = JSON.readTree(bytes).path("format").asInt();
+            JsonNode tree = JSON.readTree(bytes);
+            int format = tree.path("format").asInt();
             if (format != UNCHECKED_FORMAT && !JsonSeal.holds(bytes)) {
                 throw damagedIndex("its checksum does not match");
             }
             if (format > FORMAT) {
                 throw new IOException("This release cannot read a backup of format " + format);
             }
+            Build.THIS.requireLevel(tree.path("cluster").path("formatVersion").asInt(), "This backup");
             return Optional.of(JSON.readValue(bytes, Index.class));
         } catch (JacksonException | CharConversionException e) {
             throw damagedIndex(e.getMessage());

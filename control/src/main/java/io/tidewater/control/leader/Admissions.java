@@ -85,6 +85,10 @@ final class Admissions {
             return "an operator to empty the folder of node %s, which belongs to cluster %016x while this is %016x"
                     .formatted(nodeId, identity.clusterId(), ledger.clusterId());
         }
+        if (registration.member().build().newestLevel() < ledger.requiredLevel()) {
+            return "an operator to start node %s on a release that has feature level %d"
+                    .formatted(nodeId, ledger.requiredLevel());
+        }
         if (identity.incarnation() > incarnation) {
             return "a controller of incarnation %d, which has replaced this one of incarnation %d"
                     .formatted(identity.incarnation(), incarnation);

@@ -7,6 +7,7 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class Edits {
                         : refusalOfDefinition(table, draft, memoryBytes);
             case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft, memoryBytes);
             case Command.DropTable _ -> null;
+            case Command.RaiseLevel(int level) -> refusalOfLevel(level, draft);
             case Command.SetCredential credential ->
                 credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
                         ? Problem.of(
@@ -51,7 +53,7 @@ final class Edits {
         return switch (edit) {
             case Command.AlterTable(TableDefinition table) -> refusalUnlessAt(table.id(), table.revision() - 1, draft);
             case Command.DropTable(long tableId, long revision) -> refusalUnlessAt(tableId, revision, draft);
-            case Command.CreateTable _, Command.SetCredential _ -> null;
+            case Command.CreateTable _, Command.SetCredential _, Command.RaiseLevel _ -> null;
         };
     }
 
@@ -62,10 +64,11 @@ final class Edits {
                 Objects.requireNonNull(draft.tables().get(table.id())).redefine(table);
             case Command.DropTable(long tableId, long _) -> draft.tables().remove(tableId);
             case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
+            case Command.RaiseLevel(int level) -> draft.setLedger(draft.ledger().raisedTo(level));
         }
     }
 
-    /** Makes the draft's tables, credentials and history those of the record. */
+    /** Makes the draft's tables, credentials, history and feature level those of the record. */
     static void copy(ClusterRecord record, Draft draft, Planner planner) {
         draft.tables()
                 .keySet()
@@ -80,6 +83,28 @@ final class Edits {
         }
         draft.setCredentials(record.credentials());
         draft.setHistory(record.history());
+        draft.setLedger(draft.ledger().raisedTo(record.formatVersion()));
+    }
+
+    /** A node that is down counts by its last run, since it may hold the only other copy of some rows. */
+    private static @Nullable Problem refusalOfLevel(int level, Draft draft) {
+        if (level < draft.ledger().featureLevel()) {
+            return Problem.of(
+                    ErrorCode.INVALID_REQUEST,
+                    "The cluster is at feature level %d, which cannot be lowered"
+                            .formatted(draft.ledger().featureLevel()));
+        }
+        List<String> behind = draft.members().values().stream()
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.build().newestLevel() < level)
+                .map(Member::id)
+                .toList();
+        return behind.isEmpty()
+                ? null
+                : Problem.of(
+                        ErrorCode.INVALID_REQUEST,
+                        "Feature level %d is unknown to %s. Start them on a release that has it, or remove them"
+                                .formatted(level, String.join(", ", behind)));
     }
 
     private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft, long memoryBytes) {

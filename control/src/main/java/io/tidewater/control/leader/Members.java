@@ -21,6 +21,7 @@ final class Members {
                 member.place(),
                 member.folderId(),
                 member.cold(),
-                member.duty());
+                member.duty(),
+                member.build());
     }
 }

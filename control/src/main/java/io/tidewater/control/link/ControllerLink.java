@@ -233,6 +233,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return published.ledger().clusterId();
     }
 
+    @Override
+    public int featureLevel() {
+        return published.ledger().featureLevel();
+    }
+
     public Map<String, String> credentials() {
         return published.credentials();
     }

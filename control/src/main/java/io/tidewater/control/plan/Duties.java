@@ -54,7 +54,8 @@ public final class Duties {
                 member.place(),
                 member.folderId(),
                 member.cold(),
-                member.duty());
+                member.duty(),
+                member.build());
     }
 
     static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {

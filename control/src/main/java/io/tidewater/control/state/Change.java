@@ -1,5 +1,6 @@
 package io.tidewater.control.state;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -91,7 +92,13 @@ public record Change(
         }
         InputStream body = new ByteArrayInputStream(bytes, 1, bytes.length - 1);
         try (InputStream in = bytes[0] == PLAIN_FORMAT ? body : new InflaterInputStream(body)) {
-            return Records.fromBytes(in.readAllBytes(), Change.class);
+            Change change = Records.fromBytes(in.readAllBytes(), Change.class);
+            // A voter that went on from here could lead, and would write the state without the parts that it does not
+            // know.
+            if (change.ledger != null) {
+                Build.THIS.requireLevel(change.ledger.requiredLevel(), "The cluster");
+            }
+            return change;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

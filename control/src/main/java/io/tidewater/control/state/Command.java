@@ -9,17 +9,18 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Something asked of the controller. The names of the kinds are stored. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
 @JsonSubTypes({
-    @JsonSubTypes.Type(Command.Refresh.class),
-    @JsonSubTypes.Type(Command.CreateTable.class),
-    @JsonSubTypes.Type(Command.AlterTable.class),
-    @JsonSubTypes.Type(Command.DropTable.class),
-    @JsonSubTypes.Type(Command.SetCredential.class),
-    @JsonSubTypes.Type(Command.DeclareGone.class),
-    @JsonSubTypes.Type(Command.Drain.class),
-    @JsonSubTypes.Type(Command.Remove.class),
-    @JsonSubTypes.Type(Command.DiscardLogs.class)
+    @JsonSubTypes.Type(value = Command.Refresh.class, name = "Refresh"),
+    @JsonSubTypes.Type(value = Command.CreateTable.class, name = "CreateTable"),
+    @JsonSubTypes.Type(value = Command.AlterTable.class, name = "AlterTable"),
+    @JsonSubTypes.Type(value = Command.DropTable.class, name = "DropTable"),
+    @JsonSubTypes.Type(value = Command.SetCredential.class, name = "SetCredential"),
+    @JsonSubTypes.Type(value = Command.RaiseLevel.class, name = "RaiseLevel"),
+    @JsonSubTypes.Type(value = Command.DeclareGone.class, name = "DeclareGone"),
+    @JsonSubTypes.Type(value = Command.Drain.class, name = "Drain"),
+    @JsonSubTypes.Type(value = Command.Remove.class, name = "Remove"),
+    @JsonSubTypes.Type(value = Command.DiscardLogs.class, name = "DiscardLogs")
 })
 public sealed interface Command {
     /** A command that takes effect only once the object store has it. */
@@ -47,6 +48,8 @@ public sealed interface Command {
             return "SetCredential[" + name + "]";
         }
     }
+
+    record RaiseLevel(int level) implements Edit {}
 
     record DeclareGone(String nodeId) implements Command {}
 

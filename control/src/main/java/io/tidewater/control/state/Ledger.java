@@ -1,5 +1,6 @@
 package io.tidewater.control.state;
 
+import io.tidewater.core.Build;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param places by ID, the voters' places that the store may vouch for. They are added here first, and removed there first
  * @param removed the latest nodes that an operator has removed, so that a repeat is told from a wrong ID
  * @param replaced whether the last record that a leader could place was another cluster's, or of a later incarnation
+ * @param featureLevel see {@link Build}
  */
 public record Ledger(
         long clusterId,
@@ -33,9 +35,10 @@ public record Ledger(
         Map<String, String> places,
         Displaced displaced,
         List<String> removed,
-        boolean replaced) {
+        boolean replaced,
+        int featureLevel) {
     public static final Ledger EMPTY =
-            new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of(), false);
+            new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of(), Displaced.NONE, List.of(), false, 0);
 
     /** A request that finished within this many versions is still among {@link #finished}. */
     public static final int MAX_FINISHED = 128;
@@ -69,9 +72,33 @@ public record Ledger(
     }
 
     public Ledger {
+        featureLevel = Math.max(featureLevel, Build.FIRST_LEVEL);
         removed = Objects.requireNonNullElse(removed, List.of());
         displaced = Objects.requireNonNullElse(displaced, Displaced.NONE);
         places = Objects.requireNonNullElse(places, Map.of());
+    }
+
+    /** What a node must know. A raise that has begun will be finished. */
+    public int requiredLevel() {
+        return pending != null && pending.edit() instanceof Command.RaiseLevel(int level)
+                ? Math.max(level, featureLevel)
+                : featureLevel;
+    }
+
+    public Ledger raisedTo(int level) {
+        return new Ledger(
+                clusterId,
+                epochCeiling,
+                logsDiscarded,
+                draining,
+                pending,
+                finished,
+                unsettledVersion,
+                places,
+                displaced,
+                removed,
+                replaced,
+                Math.max(level, featureLevel));
     }
 
     public Ledger withPlaces(Map<String, String> value) {
@@ -86,7 +113,8 @@ public record Ledger(
                 value,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withDisplaced(Displaced value) {
@@ -101,7 +129,8 @@ public record Ledger(
                 places,
                 value,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withRemoved(String nodeId) {
@@ -120,7 +149,8 @@ public record Ledger(
                 places,
                 displaced,
                 next,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withReplaced(boolean value) {
@@ -135,7 +165,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                value);
+                value,
+                featureLevel);
     }
 
     public Ledger withClusterId(long value) {
@@ -150,7 +181,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withEpochCeiling(int value) {
@@ -165,7 +197,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withLogsDiscarded() {
@@ -180,7 +213,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -201,7 +235,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withPending(@Nullable Pending value) {
@@ -216,7 +251,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     public Ledger withUnsettledVersion(long value) {
@@ -231,7 +267,8 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -253,6 +290,7 @@ public record Ledger(
                 places,
                 displaced,
                 removed,
-                replaced);
+                replaced,
+                featureLevel);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
+import io.tidewater.core.Build;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * What the store keeps of the controller's state. It includes the pending edit, as if that had finished.
  *
+ * @param formatVersion the cluster's feature level, or 1 or 2 from a release before 0.5.0. No release reads a higher one than it knows
  * @param version of the state that it was taken from; a record is never replaced by one of a lower version
  * @param epochCeiling no epoch above this has been issued
  * @param droppedTables tables whose objects may still have to be deleted
@@ -48,12 +50,9 @@ public record ClusterRecord(
         List<Long> displacedRuns,
         List<String> downNodes,
         History history) {
-    /** Releases before 0.5.0 wrote format 1 or 2. They refuse this one, since they would drop the fields that they do not know. */
-    public static final int FORMAT_VERSION = 3;
-
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE = new ClusterRecord(
-            FORMAT_VERSION,
+            Build.STABLE_LEVEL,
             0,
             0,
             0,
@@ -117,11 +116,12 @@ public record ClusterRecord(
                 dropped = List.of(tableId);
             }
             case Command.SetCredential edit -> credentials = edit.applyTo(credentials);
+            case Command.RaiseLevel _ -> {}
             case null -> {}
         }
         int ceiling = state.ledger().epochCeiling();
         return new ClusterRecord(
-                FORMAT_VERSION,
+                state.ledger().requiredLevel(),
                 state.incarnation(),
                 state.version(),
                 state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling,
@@ -160,7 +160,7 @@ public record ClusterRecord(
     /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
     ClusterRecord planted(long newClusterId, Instant backedUpAt) {
         return new ClusterRecord(
-                FORMAT_VERSION,
+                Math.max(formatVersion, Build.FIRST_LEVEL),
                 incarnation,
                 version,
                 epochCeiling,

@@ -3,6 +3,7 @@ package io.tidewater.control.store;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Identity;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -86,6 +87,7 @@ public final class Joining implements Voter.Voucher, AutoCloseable {
         this.runId = context.runId();
         this.file = new MembershipFile(context.directory());
         this.kept = file.read().withRun(runId);
+        Build.THIS.requireLevel(kept.featureLevel(), "The folder " + context.directory());
         this.voters = voters;
         this.peers = context.peers();
         peers.belongTo(kept.clusterId());
@@ -162,7 +164,7 @@ public final class Joining implements Voter.Voucher, AutoCloseable {
     }
 
     /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
-    public void joined(long clusterId, ClusterState state) {
+    public void joined(long clusterId, int featureLevel, ClusterState state) {
         peers.belongTo(clusterId);
         List<Long> runs = voters.stream()
                 .map(state.members()::get)
@@ -175,7 +177,7 @@ public final class Joining implements Voter.Voucher, AutoCloseable {
             doubts.release();
         }
         MembershipFile.Content content = new MembershipFile.Content(
-                clusterId, store.address(), proof.aliases(), kept.folderId(), runId, List.of());
+                clusterId, store.address(), proof.aliases(), kept.folderId(), runId, List.of(), featureLevel);
         if (!contradicted && !content.equals(kept)) {
             file.write(content);
             kept = content;

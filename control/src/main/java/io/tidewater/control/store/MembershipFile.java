@@ -23,6 +23,7 @@ final class MembershipFile {
      * @param folderId that of the first run that joined from this folder
      * @param joinedRunId the last run that has seen itself registered, or 0
      * @param laterRunIds those that have asked since. The controller may have registered one and never reached it
+     * @param featureLevel the highest at which anything in the folder may have been written
      */
     record Content(
             long clusterId,
@@ -30,8 +31,9 @@ final class MembershipFile {
             @Nullable Map<String, String> aliases,
             long folderId,
             long joinedRunId,
-            List<Long> laterRunIds) {
-        static final Content NONE = new Content(0, "", Map.of(), 0, 0, List.of());
+            List<Long> laterRunIds,
+            int featureLevel) {
+        static final Content NONE = new Content(0, "", Map.of(), 0, 0, List.of(), 0);
 
         /** Bounds the file in a crash loop. A folder that has forgotten a registered run only counts as stale. */
         private static final int MAX_LATER_RUNS = 256;
@@ -44,7 +46,14 @@ final class MembershipFile {
             List<Long> runIds = Stream.concat(Stream.of(runId), laterRunIds.stream())
                     .limit(MAX_LATER_RUNS)
                     .toList();
-            return new Content(clusterId, storeAddress, aliases, equals(NONE) ? runId : folderId, joinedRunId, runIds);
+            return new Content(
+                    clusterId,
+                    storeAddress,
+                    aliases,
+                    equals(NONE) ? runId : folderId,
+                    joinedRunId,
+                    runIds,
+                    featureLevel);
         }
 
         Folder toFolder() {

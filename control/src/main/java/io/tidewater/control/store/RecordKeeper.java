@@ -305,7 +305,7 @@ public final class RecordKeeper {
                 case Command.AlterTable(TableDefinition table) -> define(table, incarnation);
                 case Command.DropTable(long tableId, long _) ->
                     tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
-                case Command.SetCredential _ -> {}
+                case Command.SetCredential _, Command.RaiseLevel _ -> {}
             }
             return null;
         } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.tidewater.control.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.JsonSeal;
@@ -113,9 +114,10 @@ public final class RecordStore {
             JsonSeal.checkIfPresent(bytes);
             JsonNode tree = JSON.readTree(bytes);
             int format = tree.path("formatVersion").asInt();
-            if (format < 1 || format > ClusterRecord.FORMAT_VERSION) {
-                throw new IOException("it is not in a format from 1 to " + ClusterRecord.FORMAT_VERSION);
+            if (format < 1) {
+                throw new IOException("it names no format");
             }
+            Build.THIS.requireLevel(format, store.locationOf(KEY));
             return JSON.treeToValue(tree, ClusterRecord.class);
         } catch (IOException e) {
             throw new TidewaterException(

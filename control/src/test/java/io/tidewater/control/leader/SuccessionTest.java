@@ -10,6 +10,7 @@ import io.tidewater.control.protocol.ControlProtocol.Folder.Joined;
 import io.tidewater.control.protocol.ControlProtocol.Registration;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.Identity;
+import io.tidewater.core.Build;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,7 +236,8 @@ class SuccessionTest {
                 address,
                 folderId,
                 false,
-                Member.Duty.ON);
+                Member.Duty.ON,
+                Build.THIS);
     }
 
     private boolean getsId(Member run, Folder folder) {

@@ -23,7 +23,7 @@ class RecordFormatTest {
         ClusterRecord earlier = earlier();
 
         assertThat(earlier.covers(ClusterRecord.NONE)).isFalse();
-        assertThat(earlier.planted(7, Instant.EPOCH).formatVersion()).isEqualTo(3);
+        assertThat(earlier.planted(7, Instant.EPOCH).formatVersion()).isEqualTo(5);
     }
 
     @Test

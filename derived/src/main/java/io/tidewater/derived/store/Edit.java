@@ -8,12 +8,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a {@link Manifest}, as it travels to the node that commits it. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 @JsonSubTypes({
-    @JsonSubTypes.Type(Edit.Append.class),
-    @JsonSubTypes.Type(Edit.Replace.class),
-    @JsonSubTypes.Type(Edit.Admit.class),
-    @JsonSubTypes.Type(Edit.Lose.class)
+    @JsonSubTypes.Type(value = Edit.Append.class, name = "Append"),
+    @JsonSubTypes.Type(value = Edit.Replace.class, name = "Replace"),
+    @JsonSubTypes.Type(value = Edit.Admit.class, name = "Admit"),
+    @JsonSubTypes.Type(value = Edit.Lose.class, name = "Lose")
 })
 public sealed interface Edit {
     record Append(PositionRanges ranges, Manifest.Entry piece, long floorMicros) implements Edit {}

@@ -2,6 +2,7 @@ package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.control.ControlPart;
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -25,9 +26,9 @@ import java.util.function.BiFunction;
 
 /** Health, metrics, and an operator's commands to the controller. */
 public final class OperatorEndpoints {
-    /** A command that can lose rows runs only once its caller has confirmed the risk. */
+    /** A command that cannot be undone runs only once its caller has confirmed the risk. */
     private record Action(
-            String risk, boolean canLoseRows, BiFunction<Arguments, Deadline, CompletableFuture<Void>> run) {}
+            String risk, boolean needsConfirming, BiFunction<Arguments, Deadline, CompletableFuture<Void>> run) {}
 
     /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
     private static final long FAREWELL_MILLIS = 3_000;
@@ -42,28 +43,32 @@ public final class OperatorEndpoints {
         this.control = control;
         this.actions = new TreeMap<>(Map.of(
                 "drain",
-                        new Action(
-                                ControlPart.DRAIN_RISK,
-                                false,
-                                (given, deadline) -> control.drain(given.text("node"), deadline)),
+                new Action(
+                        ControlPart.DRAIN_RISK,
+                        false,
+                        (given, deadline) -> control.drain(given.text("node"), deadline)),
                 "undrain",
-                        new Action(
-                                ControlPart.DRAIN_RISK,
-                                false,
-                                (given, deadline) -> control.undrain(given.text("node"), deadline)),
+                new Action(
+                        ControlPart.DRAIN_RISK,
+                        false,
+                        (given, deadline) -> control.undrain(given.text("node"), deadline)),
                 "remove",
-                        new Action(
-                                ControlPart.REMOVE_RISK,
-                                false,
-                                (given, deadline) -> control.remove(given.text("node"), deadline)),
+                new Action(
+                        ControlPart.REMOVE_RISK,
+                        false,
+                        (given, deadline) -> control.remove(given.text("node"), deadline)),
                 "declare-gone",
-                        new Action(
-                                ControlPart.DECLARE_GONE_RISK,
-                                true,
-                                (given, deadline) -> control.declareGone(given.text("node"), deadline)),
+                new Action(
+                        ControlPart.DECLARE_GONE_RISK,
+                        true,
+                        (given, deadline) -> control.declareGone(given.text("node"), deadline)),
+                "raise-level",
+                new Action(
+                        ControlPart.RAISE_LEVEL_RISK,
+                        true,
+                        (_, deadline) -> control.raiseLevel(newestLevel(), deadline)),
                 "discard-logs",
-                        new Action(
-                                ControlPart.DISCARD_LOGS_RISK, true, (_, deadline) -> control.discardLogs(deadline))));
+                new Action(ControlPart.DISCARD_LOGS_RISK, true, (_, deadline) -> control.discardLogs(deadline))));
         routes.addOpen("/health", (exchange, _) -> health(exchange));
         routes.addOpen("/ready", (exchange, _) -> ready(exchange));
         routes.addForOperators(
@@ -119,6 +124,14 @@ public final class OperatorEndpoints {
         Json.send(exchange, ready ? 200 : 503, body);
     }
 
+    /** Of any member, so that the command names those that are behind, whichever node takes it. */
+    private int newestLevel() {
+        return control.cluster().state().members().values().stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .mapToInt(member -> member.build().newestLevel())
+                .reduce(Build.THIS.newestLevel(), Math::max);
+    }
+
     private void act(Exchange exchange, List<String> names) throws IOException {
         exchange.access().require(Access.Right.ADMIN, "");
         Action action = actions.get(names.getFirst());
@@ -127,7 +140,7 @@ public final class OperatorEndpoints {
                     ErrorCode.NOT_FOUND, "The cluster's commands are " + String.join(", ", actions.keySet()));
         }
         Arguments arguments = Arguments.ofBody(exchange, "node", "confirm");
-        if (action.canLoseRows() && !arguments.flag("confirm")) {
+        if (action.needsConfirming() && !arguments.flag("confirm")) {
             throw Arguments.invalid(action.risk() + " Confirm to go ahead.");
         }
         CompletableFuture<Void> answered = new CompletableFuture<>();

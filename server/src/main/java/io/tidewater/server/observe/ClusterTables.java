@@ -72,7 +72,10 @@ public final class ClusterTables {
                                 "cpu_seconds DOUBLE",
                                 "resident_bytes BIGINT",
                                 "warm BOOLEAN",
-                                "duty TEXT"),
+                                "duty TEXT",
+                                "release TEXT",
+                                "feature_level INTEGER",
+                                "newest_level INTEGER"),
                         (_, deadline) -> nodes(deadline)),
                 new Table(
                         "partitions",
@@ -135,7 +138,10 @@ public final class ClusterTables {
                             values.get(NodeReports.CPU_SECONDS),
                             whole(values.get(NodeReports.RESIDENT_BYTES)),
                             member.state().isRunning() && !member.cold(),
-                            lowerCase(member.duty()));
+                            lowerCase(member.duty()),
+                            member.build().release(),
+                            cluster.featureLevel(),
+                            member.build().newestLevel());
                 });
     }
 

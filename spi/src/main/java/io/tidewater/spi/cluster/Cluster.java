@@ -1,5 +1,6 @@
 package io.tidewater.spi.cluster;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -124,4 +125,9 @@ public interface Cluster {
 
     /** Names what this node does each time before it gets queries again. That must not block, and must end, since others wait for their turn. */
     default void prepareForQueriesBy(Supplier<CompletableFuture<Void>> work) {}
+
+    /** The messages and stored formats that every node knows, and so this one may use. It never falls. See {@link Build}. */
+    default int featureLevel() {
+        return Build.FIRST_LEVEL;
+    }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.spi.cluster;
 
+import io.tidewater.core.Build;
 import java.util.Objects;
 import java.util.Set;
 
@@ -26,7 +27,8 @@ public record Member(
         String place,
         long folderId,
         boolean cold,
-        Duty duty) {
+        Duty duty,
+        Build build) {
     public enum Role {
         CONTROLLER,
         INGEST,
@@ -62,6 +64,7 @@ public record Member(
         place = Objects.requireNonNullElse(place, "");
         // The states of releases before 0.5.0 name none.
         duty = Objects.requireNonNullElse(duty, Duty.ON);
+        build = Objects.requireNonNullElse(build, Build.EARLIER);
     }
 
     public Member(
@@ -73,17 +76,41 @@ public record Member(
             Set<Role> roles,
             State state,
             boolean caughtUp) {
-        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0, false, Duty.ON);
+        this(id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, "", 0, false, Duty.ON, Build.THIS);
     }
 
     public Member at(String newPlace) {
         return new Member(
-                id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, newPlace, folderId, cold, duty);
+                id,
+                runId,
+                nativeAddress,
+                httpAddress,
+                zone,
+                roles,
+                state,
+                caughtUp,
+                newPlace,
+                folderId,
+                cold,
+                duty,
+                build);
     }
 
     public Member from(long newFolderId) {
         return new Member(
-                id, runId, nativeAddress, httpAddress, zone, roles, state, caughtUp, place, newFolderId, cold, duty);
+                id,
+                runId,
+                nativeAddress,
+                httpAddress,
+                zone,
+                roles,
+                state,
+                caughtUp,
+                place,
+                newFolderId,
+                cold,
+                duty,
+                build);
     }
 
     public Member with(boolean isCold, Duty newDuty) {
@@ -101,7 +128,8 @@ public record Member(
                         place,
                         folderId,
                         isCold,
-                        newDuty);
+                        newDuty,
+                        build);
     }
 
     public boolean isOnDuty() {
