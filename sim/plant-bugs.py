@@ -136,10 +136,18 @@ PLANNER_BUGS = {
 }
 
 MIRROR_BUGS = {
-    "mirror-takes-an-earlier-answer": ("Rounds", "ask.round() != round ||", ""),
-    "mirror-adds-rows-twice": ("Rounds", "positions[partitions[index]] != ask.after()[index]", "false"),
-    "mirror-trusts-a-part": ("Rounds", "through != NOT_GIVEN && answer.proved()", "through != NOT_GIVEN"),
-    "mirror-skips-a-partition": ("Rounds", "through != NOT_GIVEN && answer.proved()", "answer.proved()"),
+    "mirror-takes-an-earlier-answer": ("Rounds", "!isOfThisRound ||", ""),
+    "mirror-adds-rows-twice": ("Cursor", "positions[partitions[index]] != span.after()[index]", "false"),
+    "mirror-stops-within-a-batch": ("Cursor", "open.set(partition);", ""),
+    "mirror-trusts-a-part": ("Cursor", "proved.get(index)", "true"),
+    "hub-trusts-an-earlier-pull": ("Feed", "one.number <= request.lastQuestion()", "true"),
+    "hub-proves-from-its-buffer": ("HeldQuestion", "!question.needsProof()", "true"),
+    "hub-gives-too-few-times": ("HeldQuestion", "since > question.pull().since() ||", ""),
+    "hub-ends-all-for-its-own-fault": ("Feed", "one -> one.shares = false", "one -> one.refuse(one.question.span(), problem)"),
+    "restarted-hub-proves-other-positions": ("Cursor", "positions[partition] != span.after()[index]", "false"),
+    "deposed-leader-proves": ("Proof", "proved.set(index); } else {", "proved.set(index); } else { proved.set(index);"),
+    "pull-ignores-the-schema": ("Proof", "positions.schemaVersion() > subject.schemaVersion()", "false"),
+    "pull-ignores-the-epoch": ("Proof", "after != Position.NONE", "false"),
 }
 
 RESTORE_BUGS = {
@@ -174,7 +182,7 @@ BUGS = {
         ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
-        ("reads", "io.tidewater.reads.mirror.RoundsTest", MIRROR_BUGS),
+        ("reads", "io.tidewater.reads.mirror.HubSimulation", MIRROR_BUGS),
         ("control", RESTORE_SIMULATION, RESTORE_BUGS),
         ("control", ERA_SIMULATION, ERA_BUGS),
         ("lake", RESTORE_SIMULATION, SURVIVOR_BUGS),

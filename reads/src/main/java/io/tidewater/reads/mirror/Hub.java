@@ -1,92 +1,258 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.reads.mirror.Feed.Request;
+import io.tidewater.reads.mirror.Feed.Source;
+import io.tidewater.reads.mirror.PullProtocol.Answer;
+import io.tidewater.reads.mirror.PullProtocol.Part;
+import io.tidewater.reads.mirror.PullProtocol.Parts;
+import io.tidewater.reads.mirror.PullProtocol.Question;
+import io.tidewater.reads.mirror.PullProtocol.Result;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.HedgeDelay;
+import io.tidewater.spi.node.MemoryShare;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes mirrors' questions on to the nodes of its {@link Grid} column. It sends those of one tick together and holds their
- * answers for a moment, so that each neighbour gets one packet for many. The mirrors' thread owns it.
+ * Answers mirrors' questions, this node's own or others'. It does what each subject's {@link Feed} decides, and puts all that they
+ * want of one replica into one call. The mirrors' thread owns it.
  */
 final class Hub {
-    /** Answers wait this long at most for the rest of their tick. */
-    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** Shared pulls are this far apart for each call of the last tick, so that packets take a bounded share of a small machine. */
+    private static final long GAP_NANOS_PER_CALL = 500_000;
 
+    private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Beyond this in entries, questions are answered with what they have. Beyond it in positions, new ones are refused. */
+    private static final long MAX_HELD_BYTES = 32 << 20;
+
+    private final Sources sources;
+    private final Peers peers;
     private final EventExecutor loop;
-    private final Function<MirrorProtocol.Addressed, CompletableFuture<Rounds.Answer>> onward;
+    private final PullServer own;
+    private final Runnable onHeard;
     private final Ticks ticks;
-    private final LongSupplier tickNanos;
-    private Batch next = new Batch();
+    private final PullBuffer.Budget budget;
+    private final Map<Feed.Key, Feed> feeds = new HashMap<>();
 
-    Hub(
-            EventExecutor loop,
-            LongSupplier tickNanos,
-            Function<MirrorProtocol.Addressed, CompletableFuture<Rounds.Answer>> onward) {
+    /** After this a leader's followers are asked too. It follows each tick's median leader, since among many one is always slow. */
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
+
+    private final LongAdder pulls;
+    private final LongAdder followerAsks;
+    private final LongAdder misses;
+    private @Nullable Future<?> poll;
+    private long pollNanos;
+    private long gapNanos;
+    private long positionBytes;
+    private boolean isTickDue;
+
+    /** @param onHeard runs whenever another node has answered */
+    Hub(Sources sources, EventExecutor loop, Runnable onHeard) {
+        this.sources = sources;
         this.loop = loop;
-        this.ticks = new Ticks(loop);
-        this.tickNanos = tickNanos;
-        this.onward = onward;
+        this.onHeard = onHeard;
+        peers = sources.node().peers();
+        own = new PullServer(sources, loop);
+        ticks = new Ticks(loop);
+        budget = new PullBuffer.Budget(bufferBytes(sources.node()));
+        Metrics metrics = sources.node().metrics();
+        pulls = metrics.counter("mirror_pulls_total", "Calls for new rows that this node made to replicas");
+        followerAsks =
+                metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
+        misses = metrics.counter("mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
+        peers.serve(PullProtocol.PULL, (parts, _) -> own.pull(parts));
+        peers.serve(PullProtocol.ASK, this::ask);
     }
 
-    /** A node that cannot be reached gives nothing, so a failure that may pass is always the hub's own. */
-    CompletableFuture<Rounds.Answer> pass(MirrorProtocol.Addressed question) {
-        CompletableFuture<Rounds.Answer> reply = new CompletableFuture<>();
-        if (next.isSent) {
-            next = new Batch();
+    /** What it takes of the mirrors' memory. */
+    static long bufferBytes(NodeContext node) {
+        return node.bytesFor(MemoryShare.MIRRORS) / 16;
+    }
+
+    CompletableFuture<Answer> ask(Question question, String asker) {
+        Feed.Key key = Feed.Key.of(question.pull());
+        TablePlacement table = tableOf(key);
+        if (table == null || positionBytes >= MAX_HELD_BYTES) {
+            return CompletableFuture.failedFuture(
+                    table == null
+                            ? new TidewaterException(ErrorCode.UNAVAILABLE, "The hub does not know the table")
+                            : new TidewaterException(ErrorCode.OVERLOADED, "The hub holds too many questions"));
         }
-        Batch batch = next;
-        batch.awaited++;
-        ticks.add(tickNanos.getAsLong(), () -> {
-            batch.isSent = true;
-            onward.apply(question)
-                    .whenCompleteAsync(
-                            (answer, failure) -> batch.hold(() -> {
-                                if (failure == null) {
-                                    reply.complete(answer);
-                                } else if (TidewaterException.from(failure)
-                                        .code()
-                                        .isTransient()) {
-                                    reply.complete(Rounds.Answer.nothing(
-                                            question.part().partitions().length));
-                                } else {
-                                    reply.completeExceptionally(failure);
-                                }
-                            }),
-                            loop);
-        });
+        long now = System.nanoTime();
+        int partitionCount = table.assignments().size();
+        if (feeds.isEmpty()) {
+            loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
+        }
+        Feed feed = feeds.computeIfAbsent(key, _ -> new Feed(key, partitionCount, budget, now));
+        CompletableFuture<Answer> reply = new CompletableFuture<>();
+        long bytes = 512 + 20L * partitionCount;
+        positionBytes += bytes;
+        feed.add(new HeldQuestion(question, asker, partitionCount, now, result -> {
+            positionBytes -= bytes;
+            if (result.problem() == null) {
+                reply.complete(result.answer());
+            } else {
+                reply.completeExceptionally(result.problem().toException());
+            }
+        }));
+        if (!question.needsProof()) {
+            feed.reply(now, false);
+        }
+        if (!reply.isDone() && !isTickDue) {
+            isTickDue = true;
+            ticks.add(question.isShared() ? gapNanos : 0, this::tick);
+        }
         return reply;
     }
 
-    private final class Batch {
-        private List<Runnable> held = new ArrayList<>();
-        private @Nullable Future<?> timer;
-        int awaited;
-        boolean isSent;
+    private void tick() {
+        isTickDue = false;
+        feeds.values().forEach(Feed::tick);
+        long now = System.nanoTime();
+        Map<Source, List<Request>> calls = advance(feeds.values(), now);
+        gapNanos = Math.min(GAP_NANOS_PER_CALL * calls.size(), MAX_GAP_NANOS);
+        int[] untilMedian = {Math.ceilDiv(calls.size(), 2)};
+        calls.forEach((source, requests) -> call(source, requests, () -> {
+            if (--untilMedian[0] == 0) {
+                hedgeDelay.record(System.nanoTime() - now);
+            }
+        }));
+        pollBy(now + hedgeDelay.nanos());
+    }
 
-        void hold(Runnable reply) {
-            held.add(reply);
-            if (--awaited == 0) {
-                release();
-            } else if (timer == null) {
-                timer = loop.schedule(this::release, HOLD_NANOS, TimeUnit.NANOSECONDS);
+    /** Answers the questions that can be, and gives what is to be pulled for the others. */
+    private Map<Source, List<Request>> advance(Collection<Feed> some, long nowNanos) {
+        long heldBytes = 0;
+        for (Feed feed : feeds.values()) {
+            for (HeldQuestion one : feed.held()) {
+                heldBytes += one.sizeBytes();
             }
         }
-
-        private void release() {
-            if (timer != null) {
-                timer.cancel(false);
-                timer = null;
+        Map<Source, List<Request>> calls = new HashMap<>();
+        for (Feed feed : some) {
+            feed.reply(nowNanos, heldBytes >= MAX_HELD_BYTES);
+            TablePlacement table = feed.held().isEmpty() ? null : tableOf(feed.key);
+            if (table != null) {
+                for (Request request : feed.due(table.assignments(), nowNanos, hedgeDelay.nanos())) {
+                    calls.computeIfAbsent(request.source(), _ -> new ArrayList<>()).add(request);
+                }
             }
-            List<Runnable> replies = held;
-            held = new ArrayList<>();
-            replies.forEach(Runnable::run);
         }
+        if (positionBytes == 0 && poll != null) {
+            poll.cancel(false);
+            poll = null;
+        }
+        return calls;
+    }
+
+    private void goOn(Collection<Feed> some, long nowNanos) {
+        advance(some, nowNanos).forEach((source, requests) -> call(source, requests, () -> {}));
+    }
+
+    private void call(Source source, List<Request> requests, Runnable onAnswer) {
+        List<Part> all = new ArrayList<>();
+        for (Request request : requests) {
+            for (Feed.Item item : request.items()) {
+                all.add(item.part());
+                misses.add(item.only() != null && item.only().question.isShared() ? 1 : 0);
+            }
+        }
+        pulls.increment();
+        followerAsks.add(source.isLeader() ? 0 : 1);
+        Parts parts = new Parts(source.leader(), all);
+        boolean isSelf = source.node().equals(sources.node().nodeId());
+        // This node's own rows are read once the other calls have left.
+        (isSelf
+                        ? CompletableFuture.completedFuture(parts).thenComposeAsync(own::pull, loop)
+                        : peers.call(source.node(), PullProtocol.PULL, parts, HeldQuestion.MAX_HOLD_MILLIS))
+                .whenCompleteAsync(
+                        (results, failure) -> {
+                            if (failure == null && !isSelf) {
+                                onHeard.run();
+                            }
+                            onAnswer.run();
+                            hear(requests, failure == null ? results : Collections.nCopies(all.size(), Result.failed(failure)));
+                        },
+                        loop);
+    }
+
+    private void hear(List<Request> requests, List<Result> results) {
+        long now = System.nanoTime();
+        List<Feed> heard = new ArrayList<>(requests.size());
+        int from = 0;
+        for (Request request : requests) {
+            int to = from + request.items().size();
+            request.feed().take(request, results.subList(from, to), now);
+            heard.add(request.feed());
+            from = to;
+        }
+        goOn(heard, now);
+    }
+
+    private void pollBy(long atNanos) {
+        if (poll == null || atNanos - pollNanos < 0) {
+            if (poll != null) {
+                poll.cancel(false);
+            }
+            pollNanos = atNanos;
+            poll = loop.schedule(this::poll, Math.max(MIN_POLL_NANOS, atNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Runs while questions are late: it asks followers, asks again where that failed, and tells the askers that this hub is alive. */
+    private void poll() {
+        poll = null;
+        long now = System.nanoTime();
+        feeds.values().forEach(Feed::poll);
+        goOn(feeds.values(), now);
+        Set<String> askers = new HashSet<>();
+        for (Feed feed : feeds.values()) {
+            for (HeldQuestion one : feed.held()) {
+                // The leader of a partition that is failing over is not worth asking a hundred times a second.
+                long everyNanos = Math.max(hedgeDelay.nanos() / 2, (now - one.cameNanos) / 8);
+                if (now - one.noticedNanos >= everyNanos - MIN_POLL_NANOS) {
+                    one.noticedNanos = now;
+                    askers.add(one.asker);
+                }
+                pollBy(one.noticedNanos + everyNanos);
+            }
+        }
+        askers.remove(sources.node().nodeId());
+        askers.forEach(asker -> peers.send(asker, PullProtocol.WAITING, Empty.VALUE));
+    }
+
+    private void sweep() {
+        long now = System.nanoTime();
+        budget.trim(now);
+        feeds.values().removeIf(feed -> feed.isIdle(now));
+        if (!feeds.isEmpty()) {
+            loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private @Nullable TablePlacement tableOf(Feed.Key key) {
+        ClusterState state = sources.cluster().state();
+        return state.incarnation() == key.incarnation() ? state.tables().get(key.whole().subject.tableId()) : null;
     }
 }

@@ -35,7 +35,7 @@ final class Mirror implements Holding {
     private static final int MAX_ROUND_BYTES = 2 * MAX_FOUND_BYTES;
 
     /** From this many a second on, its rounds follow one another. */
-    private static final int BUSY_READS_PER_SECOND = 50;
+    private static final int BUSY_READS_PER_SECOND = 100;
 
     /** It asks, even without reads, once about this much is new, so that no read's round has much to carry. */
     private static final long KEEP_UP_BYTES = 256 << 10;
@@ -70,6 +70,7 @@ final class Mirror implements Holding {
     private long halfNanos;
     private long refreshedNanos;
     private boolean inRound;
+    private boolean needsProof;
     private int sweptPart;
     private volatile @Nullable TidewaterException failure;
 
@@ -87,7 +88,7 @@ final class Mirror implements Holding {
         this.hasRoom = hasRoom;
         this.topic = topic;
         this.incarnation = incarnation;
-        this.rounds = new Rounds(start);
+        this.rounds = new Rounds(start, puller.hubs);
         this.since = since;
     }
 
@@ -166,7 +167,7 @@ final class Mirror implements Holding {
     void wantRound() {
         if (!inRound && failure == null) {
             inRound = true;
-            puller.soon(this::begin);
+            puller.soon(isBusy(System.nanoTime()), this::begin);
         }
     }
 
@@ -174,8 +175,9 @@ final class Mirror implements Holding {
         beganNanos = System.nanoTime();
         halfNanos = 0;
         refreshedNanos = beganNanos;
+        needsProof = reads.needAnotherRound();
         reads.beginRound();
-        rounds.begin(beganNanos);
+        rounds.begin();
         poll = puller.loop.schedule(this::poll, puller.lateNanos(), TimeUnit.NANOSECONDS);
         ask();
     }
@@ -189,8 +191,7 @@ final class Mirror implements Holding {
                 refreshedNanos = now;
                 rounds.refresh();
             }
-            // The leader of a partition that is failing over is not worth asking a hundred times a second.
-            long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 2, MAX_POLL_NANOS);
+            long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 4, MAX_POLL_NANOS);
             poll = puller.loop.schedule(this::poll, gapNanos, TimeUnit.NANOSECONDS);
             rounds.poll();
             ask();
@@ -203,35 +204,37 @@ final class Mirror implements Holding {
             end(new TidewaterException(ErrorCode.NOT_FOUND, "The table has been dropped"));
         } else if (failure == null) {
             long now = System.nanoTime();
-            puller.send(
-                    new MirrorProtocol.Pull(topic, incarnation, since),
-                    rounds.due(table.assignments(), now, puller.lateNanos()),
-                    readRate.perSecond(now) >= BUSY_READS_PER_SECOND,
-                    this::hear);
+            MirrorProtocol.Pull pull = new MirrorProtocol.Pull(topic, incarnation, since);
+            HubChoice.Team team = puller.teamFor(isBusy(now));
+            for (Rounds.Ask ask : rounds.due(table.assignments(), team, now, puller.lateNanos())) {
+                puller.ask(ask.hub(), new PullProtocol.Question(pull, ask.span(), needsProof, team.has(ask.hub())))
+                        .whenCompleteAsync((answer, problem) -> hear(ask, answer, problem), puller.loop);
+            }
         }
     }
 
-    private void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable problem) {
+    private boolean isBusy(long nowNanos) {
+        return readRate.perSecond(nowNanos) >= BUSY_READS_PER_SECOND;
+    }
+
+    private void hear(Rounds.Ask ask, PullProtocol.@Nullable Answer answer, @Nullable Throwable problem) {
         try {
-            if (problem != null
-                    && ask.source().isLeader()
-                    && !TidewaterException.from(problem).code().isTransient()) {
+            if (problem != null && !TidewaterException.from(problem).code().isTransient() && rounds.awaits(ask)) {
                 end(TidewaterException.from(problem));
             }
             if (failure != null || !rounds.isOpen()) {
-                rounds.take(ask, null);
                 return;
             }
-            if (rounds.take(ask, answer) && answer != null && answer.entries().length > 0) {
-                add(answer.entries());
+            if (rounds.take(ask, answer, System.nanoTime()) && answer != null) {
+                add(answer);
             }
-            if (halfNanos == 0 && rounds.isHalfDone()) {
+            if (halfNanos == 0 && needsProof && rounds.isHalfDone()) {
                 halfNanos = System.nanoTime() - beganNanos;
                 puller.noteUsual(halfNanos);
             }
             if (!rounds.isOpen()) {
-                finish(ask.source());
-            } else if (rounds.mayAskAgain(ask.source())) {
+                finish(ask.hub());
+            } else {
                 ask();
             }
         } catch (RuntimeException e) {
@@ -239,21 +242,24 @@ final class Mirror implements Holding {
         }
     }
 
-    private void add(byte[] entries) {
-        if (entries.length > FEW_BYTES && !hasRoom.getAsBoolean()) {
+    private void add(PullProtocol.Answer answer) {
+        long bytes = answer.sizeBytes();
+        if (bytes > FEW_BYTES && !hasRoom.getAsBoolean()) {
             throw Mirrors.tooLarge();
         }
-        byteRate.add(entries.length);
+        byteRate.add(bytes);
         if (rows == null) {
-            earlyBytes += entries.length;
-            early.add(entries);
-        } else {
+            earlyBytes += bytes;
+            early.addAll(answer.entries());
+            return;
+        }
+        for (byte[] entries : answer.entries()) {
             rows.add(entries, entries.length, RowsByKey.PARTS);
             changes.add(entries);
         }
     }
 
-    private void finish(Rounds.Source last) {
+    private void finish(String last) {
         Objects.requireNonNull(poll).cancel(false);
         List<WaitingReads.Read> answered = reads.endRound();
         if (LOG.isDebugEnabled()) {

@@ -9,25 +9,13 @@ import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.spi.node.Codecs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What mirrors ask of replicas, and what other nodes ask of mirrors. */
+/** What other nodes ask of mirrors. */
 final class MirrorProtocol {
-    /** What every replica is told of a pull. */
+    /** The rows that a mirror wants: a subject's, from a time on. */
     record Pull(Topic topic, long incarnation, long since) {}
-
-    /** What one is told: the leader that it answers for, and the positions after which rows are wanted. */
-    record Part(String leader, int[] partitions, long[] after) {}
-
-    /** A question, and the node that is to answer it. */
-    record Addressed(String node, Pull pull, Part part) {
-        static Addressed of(Pull pull, Rounds.Ask ask) {
-            return new Addressed(
-                    ask.source().node(), pull, new Part(ask.source().leader(), ask.partitions(), ask.after()));
-        }
-    }
 
     record Find(String owner, Wanted wanted) {}
 
@@ -57,12 +45,12 @@ final class MirrorProtocol {
                     out.writeLong(place.mirrorId()).writeLong(place.count()).writeInt(place.parts()),
             in -> new Changes.Place(in.readLong(), in.readLong(), in.readInt()));
 
-    private static final Codec<List<byte[]>> ENTRIES = Codecs.listOf(Codecs.BYTES);
+    static final Codec<List<byte[]>> ENTRIES = Codecs.listOf(Codecs.BYTES);
 
     private static final Codec<Topic> TOPIC =
             Codecs.of((topic, out) -> Codecs.BYTES.encode(topic.bytes, out), in -> Topic.of(Codecs.BYTES.decode(in)));
 
-    private static final Codec<long[]> LONGS = Codecs.of(
+    static final Codec<long[]> LONGS = Codecs.of(
             (values, out) -> {
                 byte[] bytes = new byte[Long.BYTES * values.length];
                 ByteBuffer.wrap(bytes)
@@ -81,35 +69,12 @@ final class MirrorProtocol {
                 return values;
             });
 
-    private static final Codec<Pull> PULL_COMMON = Codecs.of(
+    static final Codec<Pull> PULL = Codecs.of(
             (pull, out) -> {
                 TOPIC.encode(pull.topic(), out);
                 out.writeLong(pull.incarnation()).writeLong(pull.since());
             },
             in -> new Pull(TOPIC.decode(in), in.readLong(), in.readLong()));
-
-    private static final Codec<Part> PART = Codecs.of(
-            (part, out) -> {
-                Codecs.TEXT.encode(part.leader(), out);
-                LONGS.encode(part.after(), out);
-                for (int partition : part.partitions()) {
-                    out.writeShort(partition);
-                }
-            },
-            in -> {
-                String leader = Codecs.TEXT.decode(in);
-                long[] after = LONGS.decode(in);
-                int[] partitions = new int[after.length];
-                Arrays.setAll(partitions, _ -> in.readUnsignedShort());
-                return new Part(leader, partitions, after);
-            });
-
-    private static final Codec<Rounds.Answer> ANSWER = Codecs.of(
-            (answer, out) -> {
-                LONGS.encode(answer.through(), out);
-                Codecs.BYTES.encode(answer.entries(), out.writeBoolean(answer.proved()));
-            },
-            in -> new Rounds.Answer(LONGS.decode(in), in.readBoolean(), Codecs.BYTES.decode(in)));
 
     private static final Codec<List<KeyRows>> ROWS = Codecs.listOf(Codecs.of(
             (rows, out) -> out.writeLong(rows.key())
@@ -121,14 +86,6 @@ final class MirrorProtocol {
                 return new KeyRows(key, bytes, 0, bytes.length);
             }));
 
-    private static final Codec<Addressed> ADDRESSED = Codecs.of(
-            (question, out) -> {
-                Codecs.TEXT.encode(question.node(), out);
-                PULL_COMMON.encode(question.pull(), out);
-                PART.encode(question.part(), out);
-            },
-            in -> new Addressed(Codecs.TEXT.decode(in), PULL_COMMON.decode(in), PART.decode(in)));
-
     private static final Codec<Wanted> WANTED = Codecs.of(
             (wanted, out) -> {
                 TOPIC.encode(wanted.topic(), out);
@@ -138,12 +95,6 @@ final class MirrorProtocol {
             in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong()));
 
     private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
-
-    static final Method<Addressed, Rounds.Answer> PULL =
-            new Method<>(800, "pull", Method.Lane.READS, ADDRESSED, ANSWER);
-
-    static final Method<Addressed, Rounds.Answer> PASS_PULL =
-            new Method<>(801, "pass pull", Method.Lane.READS, ADDRESSED, ANSWER);
 
     static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
 
@@ -165,11 +116,11 @@ final class MirrorProtocol {
             Method.Lane.READS,
             Codecs.of(
                     (copying, out) -> {
-                        PULL_COMMON.encode(copying.wanted(), out);
+                        PULL.encode(copying.wanted(), out);
                         PLACE.encode(copying.place(), out);
                         out.writeBoolean(copying.asksToBuild());
                     },
-                    in -> new Copying(PULL_COMMON.decode(in), PLACE.decode(in), in.readBoolean())),
+                    in -> new Copying(PULL.decode(in), PLACE.decode(in), in.readBoolean())),
             Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
 
     /** The mirrors that a node owns and serves from. */

@@ -56,7 +56,7 @@ final class Mirrors {
 
     Mirrors(Sources sources, Puller puller, Executor loaders) {
         this.loop = puller.loop;
-        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS) - PullServer.sharedBytes(sources.node());
+        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS) - Hub.bufferBytes(sources.node());
         this.tools = new Builder.Tools(
                 sources,
                 puller,

@@ -1,185 +1,119 @@
 package io.tidewater.reads.mirror;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
+import io.tidewater.reads.mirror.PullProtocol.Answer;
+import io.tidewater.reads.mirror.PullProtocol.Part;
+import io.tidewater.reads.mirror.PullProtocol.Result;
+import io.tidewater.reads.mirror.PullProtocol.Span;
 import io.tidewater.reads.rows.Extractor;
-import io.tidewater.reads.rows.Subject;
-import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.log.HotRows;
-import io.tidewater.spi.node.MemoryShare;
-import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.stage.PositionProver;
 import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Gives mirrors the new rows of the partitions that this node leads, or follows for a leader that is late. */
+/** Gives hubs the new rows of the partitions that this node leads, or follows for a leader that is late. */
 final class PullServer {
     /** Reading this much holds up the thread's other work for a millisecond or two. */
     private static final long STEP_BYTES = 2 << 20;
+
+    /** Once a reply has this much, its other parts get no entries. */
+    private static final long MAX_REPLY_BYTES = 8 << 20;
 
     private static final int MAX_STEPS_FOR_SHARD = 8;
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
-    /** Shared extracts start this much earlier than the pull that makes them, since the shards' mirrors start at different times. */
-    private static final long SHARED_SLACK_MICROS = TimeUnit.MINUTES.toMicros(2);
-
-    private record Division(Topic whole, int shardCount) {}
-
     private final Sources sources;
     private final PositionProver prover;
     private final EventExecutor loop;
-    private final LongAdder sharedAnswers;
 
     // Owned by the loop.
 
     private final Bytes entries = new Bytes();
     private final Extractor.Buffers buffers = new Extractor.Buffers();
-    private final Cache<Division, Extracts> shared = Caches.ofCount(64);
-    private final Extracts.Budget sharedBudget;
 
-    PullServer(Sources sources, EventExecutor loop, LongAdder sharedAnswers) {
-        this.sharedAnswers = sharedAnswers;
-        this.sharedBudget = new Extracts.Budget(sharedBytes(sources.node()));
+    PullServer(Sources sources, EventExecutor loop) {
         this.sources = sources;
         this.prover = new PositionProver(sources.node().nodeId(), sources.cluster(), sources.logs());
         this.loop = loop;
     }
 
-    /** What it takes of the mirrors' memory. */
-    static long sharedBytes(NodeContext node) {
-        return node.bytesFor(MemoryShare.MIRRORS) / 16;
-    }
-
-    /** A failure that is not transient means that the mirror cannot go on. */
-    CompletableFuture<Rounds.Answer> pull(MirrorProtocol.Pull pull, MirrorProtocol.Part part) {
-        long tableId = pull.topic().subject.tableId();
-        return prover.prove(tableId, part.leader()).thenComposeAsync(proof -> pull(pull, part, proof), this::runOnLoop);
-    }
-
-    private CompletableFuture<Rounds.Answer> pull(
-            MirrorProtocol.Pull pull, MirrorProtocol.Part part, ProvedPositions proof) {
-        requireSameTable(pull, proof);
-        List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
-        long[] through = proof.atLeast(part.partitions(), part.after());
-        for (int index = 0; index < through.length; index++) {
-            int partition = part.partitions()[index];
-            long after = part.after()[index];
-            // An operator's recovery can lose replicated rows, and only the leader knows where an epoch ended.
-            if (through[index] != Rounds.NOT_GIVEN
-                    && after != Position.NONE
-                    && Position.epoch(after) != Position.epoch(proof.byPartition()[partition])) {
-                if (part.leader().equals(sources.node().nodeId()) && after < through[index]) {
-                    ofEarlierEpochs.add(new Token.Mark(pull.topic().subject.tableId(), partition, after));
-                } else {
-                    through[index] = Rounds.NOT_GIVEN;
-                }
-            }
+    /** Any thread may call. */
+    CompletableFuture<List<Result>> pull(PullProtocol.Parts call) {
+        boolean isLeader = call.leader().equals(sources.node().nodeId());
+        Map<Long, CompletableFuture<ProvedPositions>> byTable = new HashMap<>();
+        AtomicLong replyBytes = new AtomicLong();
+        List<CompletableFuture<Result>> results = new ArrayList<>(call.parts().size());
+        for (Part part : call.parts()) {
+            results.add(byTable.computeIfAbsent(part.pull().topic().subject.tableId(), table -> prover.prove(table, call.leader()))
+                    .thenComposeAsync(positions -> answer(part, positions, isLeader, replyBytes), this::runOnLoop)
+                    .handle((answer, failure) -> failure == null ? Result.of(answer) : Result.failed(failure)));
         }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    }
+
+    private CompletableFuture<Answer> answer(Part part, ProvedPositions positions, boolean isLeader, AtomicLong replyBytes) {
+        Proof proof = Proof.of(part, positions, sources.cluster().state().incarnation(), isLeader);
         return sources.logs()
-                .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
-                .thenApplyAsync(_ -> read(pull, part, through), this::runOnLoop);
+                .await(proof.mustHaveSurvived(), Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
+                .thenApplyAsync(
+                        _ -> {
+                            Answer answer = read(part, proof, replyBytes.get() >= MAX_REPLY_BYTES);
+                            replyBytes.addAndGet(answer.sizeBytes());
+                            return answer;
+                        },
+                        this::runOnLoop);
     }
 
-    private void requireSameTable(MirrorProtocol.Pull pull, ProvedPositions proof) {
-        if (sources.cluster().state().incarnation() != pull.incarnation() || proof.schemaVersion() == 0) {
-            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know the table");
-        }
-        if (proof.schemaVersion() > pull.topic().subject.schemaVersion()) {
-            throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
-        }
-    }
-
-    private Rounds.Answer read(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
-        boolean isShared = pull.topic().subject.shardCount() > 1
-                && part.leader().equals(sources.node().nodeId());
-        Rounds.Answer answer = isShared ? readShared(pull, part, through) : null;
-        sharedAnswers.add(answer == null ? 0 : 1);
-        return answer == null ? readAlone(pull, part, through) : answer;
-    }
-
-    private Rounds.@Nullable Answer readShared(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
-        Subject subject = pull.topic().subject;
-        Topic whole = pull.topic().whole();
-        Extracts extracts = Caches.getOrCompute(
-                shared,
-                new Division(whole, subject.shardCount()),
-                () -> new Extracts(whole.layout, subject.shardCount(), sharedBudget));
-        long since = subject.earlier(pull.since(), SHARED_SLACK_MICROS);
+    private Answer read(Part part, Proof proof, boolean isReplyFull) {
+        Span span = part.span();
+        long[] through = proof.through();
+        PositionRanges.Builder ranges = new PositionRanges.Builder();
         for (int index = 0; index < through.length; index++) {
-            // A position that is only the mirror's own has not been proved here.
-            if (through[index] > part.after()[index]) {
-                extend(extracts, whole, part.partitions()[index], through[index], since);
-            }
+            ranges.add(span.partitions()[index], span.after()[index], through[index]);
         }
+        PositionRanges wanted = ranges.build();
+        if (wanted.isEmpty() || isReplyFull) {
+            return answer(span.after(), proof, wanted.isEmpty(), Collections.nCopies(part.shardCount(), NO_ENTRIES));
+        }
+        Topic topic = part.pull().topic();
+        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several trips.
+        long stepBytes = STEP_BYTES * Math.min(topic.subject.shardCount() * part.shardCount(), MAX_STEPS_FOR_SHARD);
         entries.at = 0;
-        return extracts.answer(subject.shard(), pull.since(), part, through, entries);
-    }
-
-    private void extend(Extracts extracts, Topic whole, int partition, long through, long since) {
-        long end = extracts.endFor(partition, through);
-        if (end >= through) {
-            return;
-        }
-        PositionRanges lacking = PositionRanges.of(partition, end, through);
-        try (HotRows rows = sources.hotTier().pin(whole.subject.tableId(), lacking, STEP_BYTES)) {
-            if (rows.covered().equals(lacking) && extract(whole, rows, since).equals(lacking)) {
-                extracts.append(partition, through, since, entries);
-            } else {
-                extracts.restart(partition, through);
+        try (HotRows rows = sources.hotTier().pin(topic.subject.tableId(), wanted, stepBytes)) {
+            PositionRanges covered = new Extractor(topic.layout, buffers).addHot(rows, part.pull().since(), entries, STEP_BYTES);
+            int range = 0;
+            for (int index = 0; index < through.length; index++) {
+                boolean isCovered = range < covered.size()
+                        && covered.partition(range) == span.partitions()[index]
+                        && covered.after(range) == span.after()[index];
+                through[index] = isCovered ? covered.through(range++) : span.after()[index];
             }
-        }
-    }
-
-    private PositionRanges extract(Topic topic, HotRows rows, long since) {
-        entries.at = 0;
-        try {
-            return new Extractor(topic.layout, buffers).addHot(rows, since, entries, STEP_BYTES);
+            if (range == 0 || range < covered.size()) {
+                throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
+            }
+            return answer(through, proof, covered.equals(wanted), Extractor.divide(topic.layout, entries, part.shardCount()));
         } finally {
             buffers.trim();
         }
     }
 
-    private Rounds.Answer readAlone(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
-        PositionRanges.Builder ranges = new PositionRanges.Builder();
-        for (int index = 0; index < through.length; index++) {
-            ranges.add(part.partitions()[index], part.after()[index], through[index]);
-        }
-        PositionRanges wanted = ranges.build();
-        if (wanted.isEmpty()) {
-            return new Rounds.Answer(through, true, NO_ENTRIES);
-        }
-        Subject subject = pull.topic().subject;
-        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several trips.
-        long stepBytes = STEP_BYTES * Math.min(subject.shardCount(), MAX_STEPS_FOR_SHARD);
-        try (HotRows rows = sources.hotTier().pin(subject.tableId(), wanted, stepBytes)) {
-            PositionRanges covered = extract(pull.topic(), rows, pull.since());
-            int range = 0;
-            for (int index = 0; index < through.length; index++) {
-                boolean isCovered = range < covered.size()
-                        && covered.partition(range) == part.partitions()[index]
-                        && covered.after(range) == part.after()[index];
-                through[index] = isCovered ? covered.through(range++) : Math.min(through[index], part.after()[index]);
-            }
-            if (range == 0 || range < covered.size()) {
-                throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
-            }
-            return new Rounds.Answer(through, covered.equals(wanted), Arrays.copyOf(entries.array, entries.at));
-        }
+    private static Answer answer(long[] through, Proof proof, boolean isWhole, List<byte[]> byShard) {
+        return new Answer(through, isWhole ? proof.proved() : new BitSet(), !isWhole, byShard);
     }
 
     /** A proof that had to wait comes on the log's thread. */

@@ -1,220 +1,200 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.reads.mirror.LedSets.Led;
+import io.tidewater.reads.mirror.PullProtocol.Answer;
+import io.tidewater.reads.mirror.PullProtocol.Span;
 import io.tidewater.spi.cluster.Assignment;
-import io.tidewater.spi.cluster.PartitionsByLeader;
-import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whom a mirror asks for new rows, and which answers it takes. A <i>round</i> ends when every partition's position
+ * Decides which hubs a mirror asks for new rows, and which answers it takes. A <i>round</i> ends when every partition's position
  * has been proved by an answer to a question of that round. So the positions are then a cut with all that was replicated
  * before the round began. It does no I/O and reads no clock, and one thread owns it.
  */
 final class Rounds {
-    /** A position that the node could not give. */
-    static final long NOT_GIVEN = ProvedPositions.UNPROVED;
+    /** A hub that is alive but has no answer by now may be unable to reach a leader that another can. */
+    private static final long STUCK_NANOS = 3 * HeldQuestion.PARTIAL_NANOS / 2;
 
-    private static final int FEW_LEADERS = 8;
+    /** If so many hubs have a partition's question, this node pulls it itself. */
+    private static final int MAX_HUBS = 2;
 
-    /** A node, and the leader whose partitions it is asked for. It is that leader, or one of its followers. */
-    record Source(String node, String leader) {
-        boolean isLeader() {
-            return node.equals(leader);
+    /** A question that is under way. */
+    static final class Ask {
+        private final String hub;
+        private final BitSet partitions;
+        private final Span span;
+        private final long atNanos;
+        private boolean isOverdue;
+
+        private Ask(String hub, BitSet partitions, Span span, long atNanos) {
+            this.hub = hub;
+            this.partitions = partitions;
+            this.span = span;
+            this.atNanos = atNanos;
+        }
+
+        String hub() {
+            return hub;
+        }
+
+        Span span() {
+            return span;
         }
     }
 
-    /** Asks for the rows after some positions. */
-    record Ask(long round, Source source, int[] partitions, long[] after) {}
+    private final Cursor cursor;
+    private final HubChoice hubs;
+    private final LedSets leaders = new LedSets();
 
-    /**
-     * @param through for each partition of the question, how far the entries go
-     * @param proved whether those positions have all that was replicated when the question came. Otherwise there is more
-     */
-    record Answer(long[] through, boolean proved, byte[] entries) {
-        static Answer nothing(int partitionCount) {
-            long[] through = new long[partitionCount];
-            Arrays.fill(through, NOT_GIVEN);
-            return new Answer(through, true, new byte[0]);
-        }
-    }
+    /** This round's questions that have no answer yet. */
+    private final List<Ask> pending = new ArrayList<>();
 
-    private final long[] positions;
-    private final BitSet open = new BitSet();
-
-    /** Those whose leaders are to be asked again although the round has their proof. */
+    /** Those that are to be asked for again although the round has their proof. */
     private final BitSet stale = new BitSet();
 
-    /** A source has one question at a time, which bounds what waits for a frozen node. */
-    private final Map<Source, Long> askedAtNanos = new HashMap<>();
+    private int answers;
+    private boolean isSelfResting;
 
-    /** Those that have left this round's question open, and so wait for the next poll. */
-    private final Set<Source> resting = new HashSet<>();
-
-    private final PartitionsByLeader leaders = new PartitionsByLeader();
-    private long round;
-    private long beganNanos;
-    private int polls;
-    private boolean moved;
-
-    Rounds(long[] start) {
-        positions = start.clone();
+    Rounds(long[] start, HubChoice hubs) {
+        this.cursor = new Cursor(start.clone());
+        this.hubs = hubs;
     }
 
     boolean isOpen() {
-        return !open.isEmpty();
+        return !cursor.open.isEmpty();
     }
 
     boolean isHalfDone() {
-        return 2 * open.cardinality() <= positions.length;
+        return 2 * cursor.open.cardinality() <= cursor.positions.length;
     }
 
-    /** How far the entries go that have been taken. Between rounds they are a fresh cut, of whole batches. */
+    /** How far the entries go that have been taken. After a round whose questions needed proofs they are a fresh cut, of whole batches. */
     long[] positions() {
-        return positions;
+        return cursor.positions;
     }
 
     /** Whether any position has changed since this was last asked. */
     boolean takeMoved() {
-        boolean was = moved;
-        moved = false;
-        return was;
+        return cursor.takeMoved();
     }
 
-    void begin(long nowNanos) {
-        round++;
-        beganNanos = nowNanos;
-        resting.clear();
-        open.set(0, positions.length);
+    void begin() {
+        pending.clear();
+        answers = 0;
+        isSelfResting = false;
+        cursor.open.set(0, cursor.positions.length);
         stale.clear();
     }
 
-    boolean mayAskAgain(Source source) {
-        return !resting.contains(source);
-    }
-
-    /** Lets the sources that gave nothing be asked again. */
+    /** Lets this node's own hub be asked again after a failure. */
     void poll() {
-        polls++;
-        resting.clear();
+        isSelfResting = false;
     }
 
-    /** Has every leader asked once more, so that the mirror keeps up with the others while the round waits for one. */
+    /** Has every partition asked for once more, so that the mirror keeps up with the others while the round waits for one. */
     void refresh() {
-        stale.set(0, positions.length);
-        resting.clear();
+        stale.set(0, cursor.positions.length);
     }
 
-    /** The questions to send now. Followers are asked too once their leader, or the round, is later than this. */
-    List<Ask> due(List<Assignment> current, long nowNanos, long lateNanos) {
-        Map<String, int[]> byLeader = leaders.of(current);
-        long awaited = byLeader.values().stream()
-                .filter(led -> Arrays.stream(led).anyMatch(open::get))
-                .count();
-        // When many are late the cluster is busy, and questions to their followers would make it busier.
-        long patienceNanos = awaited > Math.max(FEW_LEADERS, byLeader.size() / 16) ? 8 * lateNanos : lateNanos;
-        List<Ask> asks = new ArrayList<>();
-        byLeader.forEach((leader, led) -> {
-            int[] ofLeader = only(led, partition -> open.get(partition) || stale.get(partition));
-            if (ofLeader.length == 0) {
-                return;
+    /** The questions to send now. Those of a hub that has been silent for this long go to others too. */
+    List<Ask> due(List<Assignment> current, HubChoice.Team team, long nowNanos, long lateNanos) {
+        markOverdue(nowNanos, lateNanos);
+        BitSet wanted = (BitSet) cursor.open.clone();
+        wanted.or(stale);
+        stale.clear();
+        for (Ask ask : pending) {
+            if (!ask.isOverdue) {
+                wanted.andNot(ask.partitions);
             }
-            int[] wanted = only(ofLeader, open::get);
-            Source own = new Source(leader, leader);
-            long waitingSince = Math.min(beganNanos, askedAtNanos.getOrDefault(own, nowNanos));
-            ask(own, ofLeader, nowNanos, asks);
-            if (nowNanos - waitingSince >= patienceNanos) {
-                Arrays.stream(wanted)
-                        .mapToObj(partition -> follower(current.get(partition)))
-                        .distinct()
-                        .forEach(node -> ask(
-                                new Source(node, leader),
-                                only(
-                                        wanted,
-                                        partition ->
-                                                follower(current.get(partition)).equals(node)),
-                                nowNanos,
-                                asks));
+        }
+        if (wanted.isEmpty()) {
+            return List.of();
+        }
+        Map<String, BitSet> byHub = new TreeMap<>();
+        for (Led led : leaders.of(current)) {
+            BitSet left = (BitSet) led.partitions().clone();
+            left.and(wanted);
+            int tried = 0;
+            for (String hub : team.orderFor(led.leader())) {
+                if (!left.isEmpty() && !hubs.isAvoided(hub, nowNanos) && tried++ < MAX_HUBS) {
+                    assign(left, hub, byHub);
+                }
             }
-        });
+            if (!left.isEmpty() && !isSelfResting) {
+                assign(left, hubs.self, byHub);
+            }
+        }
+        List<Ask> asks = new ArrayList<>(byHub.size());
+        byHub.forEach((hub, some) -> asks.add(new Ask(hub, some, Span.of(some, cursor.positions), nowNanos)));
+        pending.addAll(asks);
         return asks;
+    }
+
+    /** Whether the question is of this round, and the mirror is still at its positions. A refusal of any other says nothing. */
+    boolean awaits(Ask ask) {
+        return pending.contains(ask)
+                && Arrays.equals(ask.span.after(), Span.of(ask.partitions, cursor.positions).after());
     }
 
     /**
      * Takes an answer, or null for a failure.
      *
-     * @return whether its entries are to be added. They cannot be divided, so none is if any was given by another source
+     * @return whether its entries are to be added. None is if any was given by another hub
      */
-    boolean take(Ask ask, @Nullable Answer answer) {
-        askedAtNanos.remove(ask.source());
-        if (ask.round() != round || !isOpen()) {
-            return false;
-        }
+    boolean take(Ask ask, @Nullable Answer answer, long nowNanos) {
+        boolean isOfThisRound = pending.remove(ask);
         if (answer == null) {
-            resting.add(ask.source());
+            hubs.avoid(ask.hub, nowNanos);
+            isSelfResting |= ask.hub.equals(hubs.self);
             return false;
         }
-        int[] partitions = ask.partitions();
-        for (int index = 0; index < partitions.length; index++) {
-            if (answer.through()[index] > ask.after()[index] && positions[partitions[index]] != ask.after()[index]) {
-                return false;
-            }
+        hubs.heard(ask.hub, nowNanos);
+        if (!isOfThisRound || !isOpen()) {
+            return false;
         }
-        for (int index = 0; index < partitions.length; index++) {
-            int partition = partitions[index];
-            long through = answer.through()[index];
-            // An unproved answer can end within a batch. Only a proof from there on lets the round end.
-            if (positions[partition] != ask.after()[index]) {
-                continue;
-            }
-            if (through > positions[partition]) {
-                positions[partition] = through;
-                open.set(partition);
-                moved = true;
-            }
-            if (through != NOT_GIVEN && answer.proved()) {
-                open.clear(partition);
-                stale.clear(partition);
-            }
-        }
-        if (answer.proved()) {
-            resting.add(ask.source());
-        }
-        return true;
+        answers++;
+        return cursor.advance(ask.span, answer.through(), answer.proved());
     }
 
-    private void ask(Source source, int[] partitions, long nowNanos, List<Ask> asks) {
-        if (!resting.contains(source) && askedAtNanos.putIfAbsent(source, nowNanos) == null) {
-            long[] after = new long[partitions.length];
-            Arrays.setAll(after, index -> positions[partitions[index]]);
-            asks.add(new Ask(round, source, partitions, after));
+    /** Gives a hub those of the partitions that it has not been asked for, and leaves the others. */
+    private void assign(BitSet left, String hub, Map<String, BitSet> byHub) {
+        BitSet given = (BitSet) left.clone();
+        for (Ask ask : pending) {
+            if (ask.hub.equals(hub)) {
+                given.andNot(ask.partitions);
+            }
+        }
+        if (!given.isEmpty()) {
+            byHub.computeIfAbsent(hub, _ -> new BitSet()).or(given);
+            left.andNot(given);
         }
     }
 
-    /** They take turns, in case one is the node that is late. */
-    private String follower(Assignment assignment) {
-        List<String> others = assignment.replicas().stream()
-                .filter(node -> !node.equals(assignment.leader()))
-                .toList();
-        return others.isEmpty() ? assignment.leader() : others.get(Math.floorMod(polls / 2, others.size()));
+    private void markOverdue(long nowNanos, long lateNanos) {
+        int silent = 0;
+        for (Ask ask : pending) {
+            silent += isSilent(ask, nowNanos, lateNanos) ? 1 : 0;
+        }
+        // If most are silent the cluster is busy, and more questions would make it busier.
+        long patienceNanos = 2 * silent > answers + pending.size() ? 8 * lateNanos : lateNanos;
+        for (Ask ask : pending) {
+            if (!ask.isOverdue && isSilent(ask, nowNanos, patienceNanos)) {
+                hubs.avoid(ask.hub, nowNanos);
+                ask.isOverdue = true;
+            }
+            ask.isOverdue |= nowNanos - ask.atNanos >= STUCK_NANOS + 4 * lateNanos;
+        }
     }
 
-    private static int[] only(int[] partitions, IntPredicate wanted) {
-        int[] kept = new int[partitions.length];
-        int count = 0;
-        for (int partition : partitions) {
-            if (wanted.test(partition)) {
-                kept[count++] = partition;
-            }
-        }
-        return count == kept.length ? partitions : Arrays.copyOf(kept, count);
+    /** A hub's notices come ever more seldom while it holds a question. */
+    private boolean isSilent(Ask ask, long nowNanos, long limitNanos) {
+        long silentNanos = hubs.silentNanos(ask.hub, ask.atNanos, nowNanos);
+        return silentNanos >= limitNanos + (nowNanos - silentNanos - ask.atNanos) / 4;
     }
 }

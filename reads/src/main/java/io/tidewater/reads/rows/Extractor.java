@@ -113,6 +113,29 @@ public final class Extractor {
         write(values, rows(count), keepOwn(keepRecent(count, since)), out);
     }
 
+    /** Copies entries into an array for each shard. */
+    public static List<byte[]> divide(RowLayout layout, Bytes entries, int shardCount) {
+        byte[] all = entries.array;
+        if (shardCount == 1) {
+            return List.of(Arrays.copyOf(all, entries.at));
+        }
+        int[] sizes = new int[shardCount];
+        for (int at = 0, size; at < entries.at; at += size) {
+            size = Long.BYTES + layout.sizeAt(all, at + Long.BYTES);
+            sizes[Subject.shardOf((long) Bytes.LONG.get(all, at), shardCount)] += size;
+        }
+        byte[][] byShard = new byte[shardCount][];
+        Arrays.setAll(byShard, shard -> new byte[sizes[shard]]);
+        int[] filled = new int[shardCount];
+        for (int at = 0, size; at < entries.at; at += size) {
+            size = Long.BYTES + layout.sizeAt(all, at + Long.BYTES);
+            int shard = Subject.shardOf((long) Bytes.LONG.get(all, at), shardCount);
+            System.arraycopy(all, at, byShard[shard], filled[shard], size);
+            filled[shard] += size;
+        }
+        return Arrays.asList(byShard);
+    }
+
     private void addStep(List<HotBatch> step, int rowCount, long since, Bytes out) {
         // A backfill is passed over by its time alone, and other shards' rows by their keys.
         load(subject.timeIndex(), step);

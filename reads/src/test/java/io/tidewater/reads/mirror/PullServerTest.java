@@ -16,7 +16,6 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -41,11 +40,10 @@ class PullServerTest {
         Topic topic =
                 Topic.of(new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {
-            assertThat(new PullServer(new Sources(node, cluster, logs, null, null, null), loop, new LongAdder())
-                            .pull(
-                                    new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS),
-                                    new MirrorProtocol.Part("n1", new int[1], new long[1])))
-                    .isCompletedExceptionally();
+            PullProtocol.Part part = new PullProtocol.Part(new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS), new PullProtocol.Span(new int[1], new long[1]), 1);
+            assertThat(new PullServer(new Sources(node, cluster, logs, null, null, null), loop)
+                            .pull(new PullProtocol.Parts("n1", List.of(part))))
+                    .isCompletedWithValueMatching(results -> results.getFirst().problem() != null);
             assertThat(wasOnLoop).isTrue();
         } finally {
             loop.shutdownGracefully();

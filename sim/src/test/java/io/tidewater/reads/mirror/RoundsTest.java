@@ -2,55 +2,61 @@ package io.tidewater.reads.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
-import io.tidewater.core.Floors;
 import io.tidewater.spi.cluster.Assignment;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The real rounds against replicas that answer late, in part, out of order or never, while leaders move. */
 class RoundsTest {
-    private static final int PARTITIONS = 9;
-    private static final List<String> NODES = List.of("a", "b", "c", "d");
-    private static final long LATE = 40;
-    private static final int BATCH_ROWS = 4;
-
-    /** A question on its way, and its answer once the node has made it. */
-    private record Message(Rounds.Ask ask, Rounds.@Nullable Answer answer, boolean handled) {}
-
-    /** Runs so many seeds from the first, and prints the first that fails. */
-    static void main(String[] arguments) {
-        long first = Long.parseLong(arguments[0]);
-        for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
-            try {
-                new Run(seed).run(Set.of());
-            } catch (AssertionError e) {
-                System.out.println("seed " + seed + ": " + e.getMessage().strip());
-                return;
-            }
-        }
-        System.out.println("Every seed passed");
-    }
+    private static final HubChoice.Team ALONE = new HubChoice.Team(List.of());
+    private static final List<Assignment> TWO_LEADERS = Stream.of("a", "b")
+            .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
+            .toList();
 
     @Test
     void aRoundEndsWithEveryRowThatWasReplicatedBeforeItOnce() {
-        for (long seed = 0; seed < Long.getLong("sim.seeds", 300); seed++) {
-            assertThat(new Run(seed).run(Set.of()))
+        for (long seed = 0; seed < Long.getLong("sim.seeds", 150); seed++) {
+            assertThat(new HubSimulation(seed, 6, true).run(2_000).provedRounds)
                     .as("rounds with seed %d", seed)
-                    .isPositive();
+                    .isGreaterThan(20);
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "h0", "h1", "h2", "h0 a,h1 a,h2 a", "m0 h0,m1 h1,m2 h2"})
+    void roundsPassAFrozenLeaderAFrozenHubOrABrokenLinkWithinTensOfMilliseconds(String frozen) {
+        HubSimulation simulation = new HubSimulation(1, 6, false).run(500);
+        simulation.frozen.addAll(List.of(frozen.split(",", -1)));
+        int before = simulation.provedRounds;
+
+        simulation.run(7_000);
+
+        assertThat(simulation.provedRounds).isGreaterThan(5 * before);
+        assertThat(simulation.longestRoundMillis).isLessThan(40);
+    }
+
     @Test
-    void followersCarryRoundsPastAFrozenLeader() {
-        assertThat(new Run(1).run(Set.of("b"))).isGreaterThan(3);
+    void aMirrorThatReachesNoHubPullsForItself() {
+        HubSimulation simulation = new HubSimulation(1, 1, false);
+        simulation.frozen.addAll(HubSimulation.HUBS);
+        assertThat(simulation.run(1_500).provedRounds).isGreaterThan(50);
+    }
+
+    @Test
+    void theLeadersWorkDoesNotGrowWithTheMirrors() {
+        HubSimulation many = new HubSimulation(1, 60, false).run(1_000);
+        int pulls = many.pulls;
+        int ownParts = many.ownParts;
+
+        many.run(1_000);
+
+        assertThat(many.pulls - pulls).as("one pull of each leader in each tick of 4 ms").isLessThanOrEqualTo(250 * SimulatedTable.NODES.size());
+        assertThat(many.ownParts).isEqualTo(ownParts);
     }
 
     @Test
@@ -59,34 +65,29 @@ class RoundsTest {
                 .mapToObj(index -> List.of("leader" + index, "follower" + index))
                 .map(replicas -> new Assignment(1, replicas.getFirst(), 1, replicas, replicas))
                 .toList();
-        Rounds rounds = new Rounds(new long[assignments.size()]);
-        rounds.begin(0);
-        List<Rounds.Ask> ofLeaders = rounds.due(assignments, 0, 10);
-        assertThat(rounds.due(assignments, 10, 10)).isEmpty();
+        Feed feed = feedWithQuestion(assignments.size());
+        List<Feed.Request> ofLeaders = feed.due(assignments, 0, 10);
+        assertThat(feed.due(assignments, 10, 10)).isEmpty();
 
-        ofLeaders.stream().skip(2).forEach(ask -> rounds.take(ask, new Rounds.Answer(ask.after(), true, new byte[0])));
-        assertThat(rounds.due(assignments, 10, 10))
-                .extracting(ask -> ask.source().node())
+        ofLeaders.stream().skip(2).forEach(request -> feed.take(request, List.of(PullProtocol.Result.of(answer(0b1, 0))), 1));
+        assertThat(feed.due(assignments, 10, 10))
+                .extracting(request -> request.source().node())
                 .containsExactly("follower0", "follower1");
 
-        Rounds stuck = new Rounds(new long[assignments.size()]);
-        stuck.begin(0);
-        assertThat(stuck.due(assignments, 80, 10)).hasSize(2 * assignments.size());
+        Feed stuck = feedWithQuestion(assignments.size());
+        stuck.due(assignments, 0, 10);
+        assertThat(stuck.due(assignments, 80, 10)).hasSize(assignments.size());
     }
 
     @Test
     void aRoundThatWaitsForOneLeaderKeepsTakingTheOthersRows() {
-        List<Assignment> assignments = Stream.of("a", "b")
-                .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
-                .toList();
-        Rounds rounds = new Rounds(new long[2]);
-        rounds.begin(0);
-        rounds.take(rounds.due(assignments, 0, 10).getFirst(), new Rounds.Answer(new long[] {5}, true, new byte[0]));
-        rounds.poll();
-        assertThat(rounds.due(assignments, 1, 10)).isEmpty();
+        Rounds rounds = begun();
+        rounds.take(next(rounds), answer(0b01, 5, 0), 0);
+        assertThat(next(rounds).span().partitions()).containsExactly(1);
+        assertThat(rounds.due(TWO_LEADERS, ALONE, 0, 10)).isEmpty();
 
         rounds.refresh();
-        rounds.take(rounds.due(assignments, 2, 10).getFirst(), new Rounds.Answer(new long[] {9}, true, new byte[0]));
+        rounds.take(next(rounds), answer(0b1, 9), 0);
 
         assertThat(rounds.positions()).containsExactly(9, 0);
         assertThat(rounds.isOpen()).isTrue();
@@ -94,130 +95,49 @@ class RoundsTest {
 
     @Test
     void aPartitionThatIsRefreshedIntoABatchIsAwaitedAgain() {
-        List<Assignment> assignments = Stream.of("a", "b")
-                .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
-                .toList();
-        Rounds rounds = new Rounds(new long[2]);
-        rounds.begin(0);
-        List<Rounds.Ask> first = rounds.due(assignments, 0, 10);
-        rounds.take(first.getFirst(), through(5, true));
+        Rounds rounds = begun();
+        rounds.take(next(rounds), answer(0b01, 5, 0), 0);
+        Rounds.Ask ofSecond = next(rounds);
         rounds.refresh();
-        rounds.take(rounds.due(assignments, 1, 10).getFirst(), through(7, false));
-        rounds.take(first.getLast(), through(3, true));
+        rounds.take(next(rounds), answer(0, 7), 0);
+        rounds.take(ofSecond, answer(0b1, 3), 0);
         assertThat(rounds.isOpen()).isTrue();
 
-        rounds.take(rounds.due(assignments, 2, 10).getFirst(), through(9, true));
+        rounds.take(next(rounds), answer(0b1, 9), 0);
         assertThat(rounds.isOpen()).isFalse();
         assertThat(rounds.positions()).containsExactly(9, 3);
     }
 
     @Test
     void aProofFromBeforeABatchDoesNotEndARoundWithinIt() {
-        List<String> replicas = List.of("a", "b");
-        Rounds rounds = new Rounds(new long[1]);
-        rounds.begin(0);
-        List<Rounds.Ask> asks = rounds.due(List.of(new Assignment(1, "a", 1, replicas, replicas)), 10, 10);
-        rounds.take(asks.getFirst(), through(7, false));
-        rounds.take(asks.getLast(), through(0, true));
+        Cursor cursor = new Cursor(new long[1]);
+        PullProtocol.Span span = new PullProtocol.Span(new int[1], new long[1]);
+        cursor.advance(span, new long[] {7}, new BitSet());
+        cursor.advance(span, new long[] {0}, BitSet.valueOf(new long[] {1}));
 
-        assertThat(rounds.isOpen()).isTrue();
+        assertThat(cursor.open.isEmpty()).isFalse();
     }
 
-    private static Rounds.Answer through(long position, boolean proved) {
-        return new Rounds.Answer(new long[] {position}, proved, new byte[0]);
+    private static Rounds begun() {
+        Rounds rounds = new Rounds(new long[2], new HubChoice("self", () -> {}));
+        rounds.begin();
+        return rounds;
     }
 
-    private static final class Run {
-        private final long seed;
-        private final Random random;
-        private final long[] replicated = new long[PARTITIONS];
-        private final long[] held = new long[PARTITIONS];
-        private final Rounds rounds = new Rounds(held);
-        private final List<Message> network = new ArrayList<>();
-        private List<Assignment> assignments;
-        private long[] owed = new long[PARTITIONS];
-        private int ended;
+    private static Rounds.Ask next(Rounds rounds) {
+        return rounds.due(TWO_LEADERS, ALONE, 0, 10).getFirst();
+    }
 
-        Run(long seed) {
-            this.seed = seed;
-            random = new Random(seed);
-            assignments = IntStream.range(0, PARTITIONS).mapToObj(this::place).toList();
-        }
+    private static PullProtocol.Answer answer(long provedBits, long... through) {
+        return new PullProtocol.Answer(through, BitSet.valueOf(new long[] {provedBits}), false, List.of(new byte[0]));
+    }
 
-        int run(Set<String> frozen) {
-            for (long now = 0; now < 4_000; now++) {
-                replicated[random.nextInt(PARTITIONS)] += (long) BATCH_ROWS * random.nextInt(3);
-                if (random.nextInt(200) == 0) {
-                    assignments = new ArrayList<>(assignments);
-                    assignments.set(random.nextInt(PARTITIONS), place(random.nextInt(NODES.size())));
-                }
-                if (!rounds.isOpen()) {
-                    owed = replicated.clone();
-                    rounds.begin(now);
-                } else if (random.nextInt(60) == 0) {
-                    rounds.refresh();
-                } else if (now % LATE == 0) {
-                    rounds.poll();
-                }
-                rounds.due(assignments, now, LATE).stream()
-                        .filter(ask -> !frozen.contains(ask.source().node()))
-                        .forEach(ask -> network.add(new Message(ask, null, false)));
-                assertThat(network).hasSizeLessThanOrEqualTo(NODES.size() * NODES.size());
-                if (!network.isEmpty() && random.nextInt(3) == 0) {
-                    deliver(network.remove(random.nextInt(network.size())));
-                }
-            }
-            return ended;
-        }
-
-        private void deliver(Message message) {
-            Rounds.Ask ask = message.ask();
-            if (!message.handled()) {
-                network.add(new Message(ask, random.nextInt(10) == 0 ? null : answer(ask), true));
-                return;
-            }
-            if (rounds.take(ask, message.answer())) {
-                for (int index = 0; index < ask.partitions().length; index++) {
-                    if (message.answer().through()[index] > ask.after()[index]) {
-                        assertThat(held[ask.partitions()[index]])
-                                .as("rows are added once, seed %d", seed)
-                                .isEqualTo(ask.after()[index]);
-                        held[ask.partitions()[index]] = message.answer().through()[index];
-                    }
-                }
-            }
-            if (!rounds.isOpen()) {
-                ended++;
-                assertThat(rounds.positions())
-                        .as("the cut names the rows, seed %d", seed)
-                        .isEqualTo(held);
-                assertThat(Arrays.compare(new Cut(1, held, 1, Floors.NONE).min(owed), owed))
-                        .as("the cut is fresh, seed %d", seed)
-                        .isZero();
-                assertThat(Arrays.stream(held))
-                        .as("the cut has whole batches, seed %d", seed)
-                        .allMatch(position -> position % BATCH_ROWS == 0);
-            }
-        }
-
-        private Rounds.Answer answer(Rounds.Ask ask) {
-            boolean whole = random.nextInt(5) > 0;
-            long[] through = new long[ask.partitions().length];
-            Arrays.setAll(through, index -> {
-                int partition = ask.partitions()[index];
-                if (!assignments.get(partition).leader().equals(ask.source().leader()) || random.nextInt(12) == 0) {
-                    return Rounds.NOT_GIVEN;
-                }
-                return whole ? replicated[partition] : random.nextLong(ask.after()[index], replicated[partition] + 1);
-            });
-            return new Rounds.Answer(through, whole, new byte[0]);
-        }
-
-        private Assignment place(int first) {
-            List<String> replicas = IntStream.range(first, first + 3)
-                    .mapToObj(index -> NODES.get(index % NODES.size()))
-                    .toList();
-            return new Assignment(1, replicas.getFirst(), 1, replicas, replicas);
-        }
+    private static Feed feedWithQuestion(int partitionCount) {
+        MirrorProtocol.Pull pull = new MirrorProtocol.Pull(new SimulatedTable(new Random(1)).topic(0), 1, 0);
+        PullProtocol.Span all = new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
+        Feed feed = new Feed(Feed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), 0);
+        feed.add(new HeldQuestion(new PullProtocol.Question(pull, all, true, true), "m", partitionCount, 0, _ -> {}));
+        feed.tick();
+        return feed;
     }
 }

@@ -1,0 +1,253 @@
+package io.tidewater.reads.mirror;
+
+import io.tidewater.core.Problem;
+import io.tidewater.reads.mirror.LedSets.Led;
+import io.tidewater.reads.mirror.MirrorProtocol.Pull;
+import io.tidewater.reads.mirror.PullProtocol.Answer;
+import io.tidewater.reads.mirror.PullProtocol.Part;
+import io.tidewater.reads.mirror.PullProtocol.Result;
+import io.tidewater.reads.mirror.PullProtocol.Span;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hub's work for one subject: it decides what to pull from which replica, and answers the mirrors of all shards. A question gets
+ * entries from the {@link PullBuffer} and from any pull, but <b>proofs only from a pull that was made after it came</b>.
+ *
+ * <p>A mirror whose positions the buffer does not have, as after a change of hubs, gets a part of its own in the next pull. That ends
+ * where the shared part does, so its next question fits. It does no I/O and reads no clock, and one thread owns it.
+ */
+final class Feed {
+    private static final int FEW_LEADERS = 3;
+    private static final BitSet NO_PROOFS = new BitSet();
+
+    /** The mirrors that share a feed: those of one subject's shards. */
+    record Key(Topic whole, int shardCount, long incarnation) {
+        static Key of(Pull pull) {
+            return new Key(pull.topic().whole(), pull.topic().subject.shardCount(), pull.incarnation());
+        }
+    }
+
+    /** A node, and the leader whose partitions it is asked for. It is that leader, or one of its followers. */
+    record Source(String node, String leader) {
+        boolean isLeader() {
+            return node.equals(leader);
+        }
+    }
+
+    /** @param only the one question that the part is for, or null if it is for the buffer and all */
+    record Item(Part part, @Nullable HeldQuestion only) {}
+
+    /** @param lastQuestion the number of the last question that had come when this was made */
+    record Request(Feed feed, Source source, long lastQuestion, List<Item> items) {}
+
+    final Key key;
+
+    private final PullBuffer buffer;
+    private final LedSets leaders = new LedSets();
+    private final List<HeldQuestion> held = new ArrayList<>();
+
+    /** A source has one request at a time, which bounds what waits for a frozen node. */
+    private final Map<Source, Long> askedAtNanos = new HashMap<>();
+
+    /** Those that have left a partition unproved, and so wait for the next tick or poll. */
+    private final Set<Source> resting = new HashSet<>();
+
+    private long lastQuestion;
+    private long lastAdmitted;
+    private long questionNanos;
+
+    // The earliest time that a question has named, in this period and in the one before.
+    private long since = Long.MAX_VALUE;
+    private long sinceBefore = Long.MAX_VALUE;
+    private long periodNanos;
+
+    Feed(Key key, int partitionCount, PullBuffer.Budget budget, long nowNanos) {
+        this.key = key;
+        buffer = new PullBuffer(partitionCount, budget);
+        questionNanos = nowNanos;
+        periodNanos = nowNanos;
+    }
+
+    /** Gives a question what the buffer has. Nothing is pulled for it before the next {@link #tick}. */
+    void add(HeldQuestion one) {
+        one.number = ++lastQuestion;
+        questionNanos = one.cameNanos;
+        held.add(one);
+        if (!one.shares) {
+            return;
+        }
+        if (one.cameNanos - periodNanos >= PullBuffer.KEEP_NANOS) {
+            periodNanos = one.cameNanos;
+            sinceBefore = since;
+            since = Long.MAX_VALUE;
+        }
+        since = Math.min(since, one.question.pull().since());
+        one.readFrom(buffer);
+    }
+
+    /** Lets the questions that have come cause pulls. */
+    void tick() {
+        lastAdmitted = lastQuestion;
+        resting.clear();
+    }
+
+    /** Lets the sources that gave nothing be asked again. */
+    void poll() {
+        resting.clear();
+    }
+
+    List<HeldQuestion> held() {
+        return held;
+    }
+
+    boolean isIdle(long nowNanos) {
+        return held.isEmpty() && askedAtNanos.isEmpty() && nowNanos - questionNanos > PullBuffer.KEEP_NANOS;
+    }
+
+    /** Answers the questions that have no more to wait for. */
+    void reply(long nowNanos, boolean lacksMemory) {
+        held.removeIf(one -> one.replyIfDue(nowNanos, lacksMemory));
+    }
+
+    /** The requests to send now. Followers are asked too once their leader has failed, or is later than this. */
+    List<Request> due(List<Assignment> current, long nowNanos, long lateNanos) {
+        BitSet asked = new BitSet();
+        BitSet open = new BitSet();
+        for (HeldQuestion one : held) {
+            if (one.number <= lastAdmitted) {
+                asked.or(one.partitions);
+                open.or(one.cursor.open);
+            }
+        }
+        List<Request> requests = new ArrayList<>();
+        List<Led> late = new ArrayList<>();
+        int leaderCount = 0;
+        for (Led led : leaders.of(current)) {
+            leaderCount += asked.intersects(led.partitions()) ? 1 : 0;
+            if (open.intersects(led.partitions())) {
+                Source own = new Source(led.leader(), led.leader());
+                request(own, led.partitions(), nowNanos, requests);
+                if (resting.contains(own)) {
+                    askFollowers(led, current, nowNanos, lateNanos, requests);
+                } else if (waitedNanos(led, nowNanos) >= lateNanos) {
+                    late.add(led);
+                }
+            }
+        }
+        // When many are late the cluster is busy, and questions to their followers would make it busier.
+        boolean isBusy = late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        for (Led led : late) {
+            if (!isBusy || waitedNanos(led, nowNanos) >= 8 * lateNanos) {
+                askFollowers(led, current, nowNanos, lateNanos, requests);
+            }
+        }
+        return requests;
+    }
+
+    /** Takes a result for each of a request's items. */
+    void take(Request request, List<Result> results, long nowNanos) {
+        askedAtNanos.remove(request.source());
+        for (int index = 0; index < results.size(); index++) {
+            Item item = request.items().get(index);
+            Answer answer = results.get(index).answer();
+            Problem problem = results.get(index).problem();
+            if (answer != null) {
+                take(request, item, answer, nowNanos);
+            } else if (problem != null && request.source().isLeader() && !problem.code().isTransient()) {
+                refuse(item, problem);
+            } else {
+                resting.add(request.source());
+            }
+        }
+    }
+
+    private void take(Request request, Item item, Answer answer, long nowNanos) {
+        Span span = item.part().span();
+        long from = item.part().pull().since();
+        if (!answer.hasMore() && answer.proved().cardinality() < span.after().length) {
+            resting.add(request.source());
+        }
+        if (item.only() != null) {
+            item.only().offer(span, from, answer.through(), answer.proved(), answer.hasMore(), answer.entries().getFirst());
+            return;
+        }
+        buffer.append(span, from, answer, nowNanos);
+        BitSet partitions = span.toSet();
+        for (HeldQuestion one : held) {
+            if (one.shares && one.awaitedOf(partitions) != null) {
+                BitSet proved = one.number <= request.lastQuestion() ? answer.proved() : NO_PROOFS;
+                one.offer(span, from, answer.through(), proved, answer.hasMore(), answer.entries().get(one.shard()));
+            }
+        }
+    }
+
+    /** The buffer's positions may be at fault where a mirror's are not, so each gets a verdict of its own. */
+    private void refuse(Item item, Problem problem) {
+        if (item.only() != null) {
+            item.only().refuse(item.part().span(), problem);
+        } else {
+            buffer.forget(item.part().span());
+            held.forEach(one -> one.shares = false);
+        }
+    }
+
+    private long waitedNanos(Led led, long nowNanos) {
+        return nowNanos - askedAtNanos.getOrDefault(new Source(led.leader(), led.leader()), nowNanos);
+    }
+
+    /** A partition's followers take turns, in case one is the node that is late. */
+    private void askFollowers(Led led, List<Assignment> current, long nowNanos, long lateNanos, List<Request> requests) {
+        long turn = (nowNanos - held.getFirst().cameNanos) / (2 * lateNanos);
+        Map<String, BitSet> byFollower = new TreeMap<>();
+        led.partitions().stream().forEach(partition -> {
+            List<String> others = new ArrayList<>(current.get(partition).replicas());
+            others.remove(led.leader());
+            if (!others.isEmpty()) {
+                byFollower
+                        .computeIfAbsent(others.get(Math.floorMod(turn, others.size())), _ -> new BitSet())
+                        .set(partition);
+            }
+        });
+        byFollower.forEach((node, followed) -> request(new Source(node, led.leader()), followed, nowNanos, requests));
+    }
+
+    private void request(Source source, BitSet partitions, long nowNanos, List<Request> requests) {
+        if (resting.contains(source) || askedAtNanos.containsKey(source)) {
+            return;
+        }
+        List<Item> items = new ArrayList<>();
+        BitSet forAll = new BitSet();
+        for (HeldQuestion one : held) {
+            BitSet awaited = one.number <= lastAdmitted ? one.awaitedOf(partitions) : null;
+            if (awaited != null) {
+                items.add(new Item(new Part(one.question.pull(), Span.of(awaited, one.cursor.positions), 1), one));
+                if (one.shares) {
+                    buffer.startAt(awaited, one.cursor.positions, nowNanos);
+                    forAll.or(awaited);
+                }
+            }
+        }
+        if (!forAll.isEmpty()) {
+            Span next = buffer.next(forAll);
+            items.removeIf(item -> item.only() != null
+                    && item.only().shares
+                    && Arrays.equals(item.part().span().after(), next.after()));
+            Pull pull = new Pull(key.whole(), key.incarnation(), Math.min(since, sinceBefore));
+            items.addFirst(new Item(new Part(pull, next, key.shardCount()), null));
+        }
+        if (!items.isEmpty()) {
+            askedAtNanos.put(source, nowNanos);
+            requests.add(new Request(this, source, lastQuestion, items));
+        }
+    }
+}
