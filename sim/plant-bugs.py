@@ -143,7 +143,11 @@ MIRROR_BUGS = {
     "hub-trusts-an-earlier-pull": ("Feed", "one.number <= request.lastQuestion()", "true"),
     "hub-proves-from-its-buffer": ("HeldQuestion", "!question.needsProof()", "true"),
     "hub-gives-too-few-times": ("HeldQuestion", "since > question.pull().since() ||", ""),
-    "hub-ends-all-for-its-own-fault": ("Feed", "one -> one.shares = false", "one -> one.refuse(one.question.span(), problem)"),
+    "hub-ends-all-for-its-own-fault": (
+        "Feed",
+        "one -> one.shares = false",
+        "one -> one.refuse(one.question.span(), problem)",
+    ),
     "restarted-hub-proves-other-positions": ("Cursor", "positions[partition] != span.after()[index]", "false"),
     "deposed-leader-proves": ("Proof", "proved.set(index); } else {", "proved.set(index); } else { proved.set(index);"),
     "pull-ignores-the-schema": ("Proof", "positions.schemaVersion() > subject.schemaVersion()", "false"),

@@ -7,7 +7,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +38,12 @@ final class Builder implements Holding {
     /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
 
-    /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
-    private static final double ASSUMED_SPAN_MILLIS = 300_000;
-
     /** What all of a node's builds use. */
     record Tools(
             Sources sources,
             Puller puller,
             Executor loaders,
-            long maxBytes,
+            LongSupplier maxBytes,
             BooleanSupplier hasRoom,
             LongAdder copies,
             LongAdder scans) {}
@@ -58,6 +55,7 @@ final class Builder implements Holding {
     private final long roomBytes;
     private final CompletableFuture<Optional<Mirror>> built = new CompletableFuture<>();
     private volatile long loadedBytes;
+    private long expectedBytes;
     private @Nullable Holding stage;
 
     Builder(Tools tools, Topic topic, long since, long roomBytes) {
@@ -102,6 +100,11 @@ final class Builder implements Holding {
         return built;
     }
 
+    /** The mirror's size as it was guessed from the rate of its rows, or 0. */
+    long expectedBytes() {
+        return expectedBytes;
+    }
+
     void tick() {
         if (stage instanceof Mirror mirror) {
             mirror.tick(Subject.ALWAYS);
@@ -142,7 +145,6 @@ final class Builder implements Holding {
         }
         long since = wanted.topic().subject.earlier(wanted.since(), SLACK_MICROS);
         Mirror mirror = follow(cut.positions(), since);
-        long beganMillis = Threads.nowMillis();
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
                 () -> mirror.find(new WaitingReads.Read(
@@ -151,7 +153,7 @@ final class Builder implements Holding {
                         System.nanoTime() + WEIGHING_NANOS)),
                 TRIAL_MILLIS,
                 TimeUnit.MILLISECONDS);
-        return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
+        return weighed.thenRun(() -> requireRoom(mirror))
                 .thenApplyAsync(_ -> load(loader, cut, since, mirror), tools.loaders())
                 .thenAcceptAsync(rows -> built.complete(Optional.of(mirror.serve(rows))), loop);
     }
@@ -161,7 +163,8 @@ final class Builder implements Holding {
         RowsByKey rows = loader.load(wanted.topic().layout, cut, since, (readBytes, keptBytes) -> {
             loadedBytes = keptBytes;
             TidewaterException failure = mirror.failure();
-            if (failure != null || readBytes > MAX_READ_BUDGETS * tools.maxBytes()) {
+            if (failure != null
+                    || readBytes > MAX_READ_BUDGETS * tools.maxBytes().getAsLong()) {
                 throw failure == null ? Mirrors.tooLarge() : failure;
             }
         });
@@ -169,16 +172,11 @@ final class Builder implements Holding {
         return rows;
     }
 
-    /** Guesses a table's size from the rate of its new rows, which spares a scan that could only fail. A view's rows merge. */
-    private void requireRoom(Mirror mirror, long followedMillis) {
-        Subject subject = wanted.topic().subject;
-        if (subject.viewId() == 0 && wanted.since() != Subject.ALWAYS) {
-            double spanMillis = System.currentTimeMillis() - (double) wanted.since() * subject.microsPerTime() / 1_000;
-            double expectedBytes = mirror.sizeBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
-            // An entry's key is kept only once.
-            if (expectedBytes * 2 / 3 > roomBytes) {
-                throw Mirrors.tooLarge();
-            }
+    /** Spares a scan that could only fail. */
+    private void requireRoom(Mirror mirror) {
+        expectedBytes = mirror.expectedBytes(wanted.since());
+        if (expectedBytes > roomBytes) {
+            throw Mirrors.tooLarge();
         }
     }
 

@@ -163,7 +163,9 @@ final class Feed {
             Problem problem = results.get(index).problem();
             if (answer != null) {
                 take(request, item, answer, nowNanos);
-            } else if (problem != null && request.source().isLeader() && !problem.code().isTransient()) {
+            } else if (problem != null
+                    && request.source().isLeader()
+                    && !problem.code().isTransient()) {
                 refuse(item, problem);
             } else {
                 resting.add(request.source());
@@ -178,7 +180,14 @@ final class Feed {
             resting.add(request.source());
         }
         if (item.only() != null) {
-            item.only().offer(span, from, answer.through(), answer.proved(), answer.hasMore(), answer.entries().getFirst());
+            item.only()
+                    .offer(
+                            span,
+                            from,
+                            answer.through(),
+                            answer.proved(),
+                            answer.hasMore(),
+                            answer.entries().getFirst());
             return;
         }
         buffer.append(span, from, answer, nowNanos);
@@ -186,7 +195,13 @@ final class Feed {
         for (HeldQuestion one : held) {
             if (one.shares && one.awaitedOf(partitions) != null) {
                 BitSet proved = one.number <= request.lastQuestion() ? answer.proved() : NO_PROOFS;
-                one.offer(span, from, answer.through(), proved, answer.hasMore(), answer.entries().get(one.shard()));
+                one.offer(
+                        span,
+                        from,
+                        answer.through(),
+                        proved,
+                        answer.hasMore(),
+                        answer.entries().get(one.shard()));
             }
         }
     }
@@ -206,7 +221,8 @@ final class Feed {
     }
 
     /** A partition's followers take turns, in case one is the node that is late. */
-    private void askFollowers(Led led, List<Assignment> current, long nowNanos, long lateNanos, List<Request> requests) {
+    private void askFollowers(
+            Led led, List<Assignment> current, long nowNanos, long lateNanos, List<Request> requests) {
         long turn = (nowNanos - held.getFirst().cameNanos) / (2 * lateNanos);
         Map<String, BitSet> byFollower = new TreeMap<>();
         led.partitions().stream().forEach(partition -> {

@@ -92,7 +92,13 @@ final class HeldQuestion {
     void readFrom(PullBuffer buffer) {
         BitSet noProofs = new BitSet();
         for (PullBuffer.Chunk chunk : buffer.beyond(question.span(), cursor.positions)) {
-            offer(chunk.span(), chunk.since(), chunk.through(), noProofs, false, chunk.byShard().get(shard()));
+            offer(
+                    chunk.span(),
+                    chunk.since(),
+                    chunk.through(),
+                    noProofs,
+                    false,
+                    chunk.byShard().get(shard()));
         }
         if (!question.needsProof()) {
             for (int partition : question.span().partitions()) {
@@ -105,7 +111,9 @@ final class HeldQuestion {
 
     /** Takes entries if they follow just what it has, and go far enough back in time. */
     void offer(Span span, long since, long[] through, BitSet proved, boolean hasMore, byte[] more) {
-        if (since > question.pull().since() || sizeBytes >= MAX_ANSWER_BYTES || !cursor.advance(span, through, proved)) {
+        if (since > question.pull().since()
+                || sizeBytes >= MAX_ANSWER_BYTES
+                || !cursor.advance(span, through, proved)) {
             return;
         }
         if (more.length > 0) {
@@ -121,7 +129,8 @@ final class HeldQuestion {
     void refuse(Span span, Problem reason) {
         Span asked = question.span();
         for (int index = 0; index < span.after().length; index++) {
-            if (span.after()[index] != asked.after()[Arrays.binarySearch(asked.partitions(), span.partitions()[index])]) {
+            if (span.after()[index]
+                    != asked.after()[Arrays.binarySearch(asked.partitions(), span.partitions()[index])]) {
                 cutShort.or(span.toSet());
                 return;
             }

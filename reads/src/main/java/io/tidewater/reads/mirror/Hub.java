@@ -80,7 +80,8 @@ final class Hub {
         pulls = metrics.counter("mirror_pulls_total", "Calls for new rows that this node made to replicas");
         followerAsks =
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
-        misses = metrics.counter("mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
+        misses = metrics.counter(
+                "mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
         peers.serve(PullProtocol.PULL, (parts, _) -> own.pull(parts));
         peers.serve(PullProtocol.ASK, this::ask);
     }
@@ -155,7 +156,8 @@ final class Hub {
             TablePlacement table = feed.held().isEmpty() ? null : tableOf(feed.key);
             if (table != null) {
                 for (Request request : feed.due(table.assignments(), nowNanos, hedgeDelay.nanos())) {
-                    calls.computeIfAbsent(request.source(), _ -> new ArrayList<>()).add(request);
+                    calls.computeIfAbsent(request.source(), _ -> new ArrayList<>())
+                            .add(request);
                 }
             }
         }
@@ -192,7 +194,11 @@ final class Hub {
                                 onHeard.run();
                             }
                             onAnswer.run();
-                            hear(requests, failure == null ? results : Collections.nCopies(all.size(), Result.failed(failure)));
+                            hear(
+                                    requests,
+                                    failure == null
+                                            ? results
+                                            : Collections.nCopies(all.size(), Result.failed(failure)));
                         },
                         loop);
     }
@@ -216,7 +222,8 @@ final class Hub {
                 poll.cancel(false);
             }
             pollNanos = atNanos;
-            poll = loop.schedule(this::poll, Math.max(MIN_POLL_NANOS, atNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+            poll = loop.schedule(
+                    this::poll, Math.max(MIN_POLL_NANOS, atNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -253,6 +260,8 @@ final class Hub {
 
     private @Nullable TablePlacement tableOf(Feed.Key key) {
         ClusterState state = sources.cluster().state();
-        return state.incarnation() == key.incarnation() ? state.tables().get(key.whole().subject.tableId()) : null;
+        return state.incarnation() == key.incarnation()
+                ? state.tables().get(key.whole().subject.tableId())
+                : null;
     }
 }

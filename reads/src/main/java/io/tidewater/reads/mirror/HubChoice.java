@@ -39,7 +39,8 @@ final class HubChoice {
 
         List<String> orderFor(String leader) {
             return orders.computeIfAbsent(
-                    leader, _ -> hubs.stream().sorted(Rendezvous.orderFor(leader)).toList());
+                    leader,
+                    _ -> hubs.stream().sorted(Rendezvous.orderFor(leader)).toList());
         }
     }
 

@@ -16,9 +16,10 @@ final class LedSets {
     List<Led> of(List<Assignment> current) {
         if (current != assignments) {
             assignments = current;
-            sets = new PartitionsByLeader().of(current).entrySet().stream()
-                    .map(led -> new Led(led.getKey(), PullProtocol.setOf(led.getValue())))
-                    .toList();
+            sets = new PartitionsByLeader()
+                    .of(current).entrySet().stream()
+                            .map(led -> new Led(led.getKey(), PullProtocol.setOf(led.getValue())))
+                            .toList();
         }
         return sets;
     }

@@ -43,6 +43,10 @@ final class Mirror implements Holding {
     /** Mirrors that grow by no more at a time can wait for the regular check of the budget, which ends the largest. */
     private static final int FEW_BYTES = 64 << 10;
 
+    /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
+    private static final double ASSUMED_SPAN_MILLIS = 300_000;
+
+    private static final long MAX_WEIGHED_MILLIS = 40_000;
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -65,6 +69,8 @@ final class Mirror implements Holding {
     private @Nullable Token cut;
     private @Nullable Future<?> poll;
     private long earlyBytes;
+    private long addedBytes;
+    private long weighedFromNanos = System.nanoTime();
     private long since;
     private long beganNanos = System.nanoTime();
     private long halfNanos;
@@ -105,6 +111,22 @@ final class Mirror implements Holding {
     @Override
     public long sizeBytes() {
         return rows == null ? earlyBytes : rows.sizeBytes();
+    }
+
+    /** Guesses the size of a table's rows from a time on, by the rate of its new ones. It is 0 for a view, whose rows merge. */
+    long expectedBytes(long from) {
+        Subject subject = topic.subject;
+        if (subject.viewId() != 0 || from == Subject.ALWAYS) {
+            return 0;
+        }
+        double spanMillis = System.currentTimeMillis() - (double) from * subject.microsPerTime() / 1_000;
+        // An entry's key is kept only once.
+        return (long) (addedBytes * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / Math.max(1, weighedMillis()) * 2 / 3);
+    }
+
+    /** For how long its new rows have been weighed. */
+    long weighedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - weighedFromNanos);
     }
 
     @Override
@@ -158,6 +180,10 @@ final class Mirror implements Holding {
             sweptPart = (sweptPart + 1) % RowsByKey.PARTS;
         }
         changes.tick(now);
+        if (weighedMillis() > MAX_WEIGHED_MILLIS) {
+            weighedFromNanos += (now - weighedFromNanos) / 2;
+            addedBytes /= 2;
+        }
         long fillNanos = TimeUnit.SECONDS.toNanos(KEEP_UP_BYTES) / Math.max(1, byteRate.perSecond(now));
         if (now - beganNanos >= Math.min(fillNanos, puller.keepUpNanos())) {
             wantRound();
@@ -248,6 +274,7 @@ final class Mirror implements Holding {
             throw Mirrors.tooLarge();
         }
         byteRate.add(bytes);
+        addedBytes += bytes;
         if (rows == null) {
             earlyBytes += bytes;
             early.addAll(answer.entries());

@@ -17,8 +17,6 @@ final class MirrorProtocol {
     /** The rows that a mirror wants: a subject's, from a time on. */
     record Pull(Topic topic, long incarnation, long since) {}
 
-    record Find(String owner, Wanted wanted) {}
-
     /** What a read that an owner has not answered can hope for, from least to most. */
     enum Prospect {
         NONE,
@@ -97,18 +95,6 @@ final class MirrorProtocol {
     private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
 
     static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
-
-    static final Method<Find, Reply> PASS_FIND = new Method<>(
-            803,
-            "pass find",
-            Method.Lane.READS,
-            Codecs.of(
-                    (find, out) -> {
-                        Codecs.TEXT.encode(find.owner(), out);
-                        WANTED.encode(find.wanted(), out);
-                    },
-                    in -> new Find(Codecs.TEXT.decode(in), WANTED.decode(in))),
-            REPLY);
 
     static final Method<Copying, Given> COPY = new Method<>(
             804,

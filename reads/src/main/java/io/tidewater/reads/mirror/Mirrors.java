@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.task.Threads;
 import java.util.Collections;
@@ -26,6 +27,10 @@ final class Mirrors {
     private static final int MAX_SUBJECTS = 256;
     private static final int MAX_MIRRORS = 32;
     private static final int MAX_BUILDS = 4;
+    private static final long GUESS_MILLIS = 300_000;
+
+    /** The guess from a shorter time can be ten times off. */
+    private static final long WEIGHING_MILLIS = 3_000;
 
     private static final class Slot {
         final Demand demand = new Demand(Threads.nowMillis());
@@ -36,6 +41,27 @@ final class Mirrors {
         /** It replaces the other once it is loaded. */
         @Nullable
         Builder building;
+
+        /** What the subject was last thought to need, and when. */
+        long guessedBytes;
+
+        long guessedMillis;
+
+        void guess(long bytes) {
+            if (bytes > 0) {
+                guessedBytes = bytes;
+                guessedMillis = Threads.nowMillis();
+            }
+        }
+
+        long neededBytes() {
+            long guess = Threads.nowMillis() - guessedMillis < GUESS_MILLIS ? guessedBytes : 0;
+            if (serving == null) {
+                return Math.max(guess, building == null ? 0 : building.expectedBytes());
+            }
+            boolean isWeighed = serving.weighedMillis() >= WEIGHING_MILLIS;
+            return Math.max(serving.sizeBytes(), isWeighed ? serving.expectedBytes(serving.since()) : guess);
+        }
 
         Stream<Holding> holdings() {
             return Stream.of(building, serving).filter(Objects::nonNull);
@@ -48,7 +74,7 @@ final class Mirrors {
 
     private final EventExecutor loop;
     private final Builder.Tools tools;
-    private final long maxBytes;
+    private final Sources sources;
     private final Map<Topic, Slot> slots = new HashMap<>();
     private volatile long usedBytes;
     private volatile long servingCount;
@@ -56,12 +82,12 @@ final class Mirrors {
 
     Mirrors(Sources sources, Puller puller, Executor loaders) {
         this.loop = puller.loop;
-        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS) - Hub.bufferBytes(sources.node());
+        this.sources = sources;
         this.tools = new Builder.Tools(
                 sources,
                 puller,
                 loaders,
-                maxBytes,
+                this::maxBytes,
                 this::hasRoom,
                 sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
                 sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
@@ -98,6 +124,20 @@ final class Mirrors {
         Slot slot = slots.get(topic);
         Mirror mirror = slot == null ? null : slot.serving;
         return mirror != null && mirror.failure() == null ? mirror : null;
+    }
+
+    /** The memory that each subject's mirror takes or would take, as far as that is known. */
+    Map<Topic, Long> neededBytes() {
+        Map<Topic, Long> needed = new HashMap<>();
+        slots.forEach((topic, slot) -> needed.put(topic, slot.neededBytes()));
+        return needed;
+    }
+
+    /** A node that holds no log has twice the share, since the log's shares of its heap are larger than that and unused. */
+    long maxBytes() {
+        Member self = sources.cluster().state().members().get(sources.node().nodeId());
+        int shares = self == null || self.roles().contains(Member.Role.INGEST) ? 1 : 2;
+        return shares * sources.node().bytesFor(MemoryShare.MIRRORS) - Hub.bufferBytes(sources.node());
     }
 
     Stream<Topic> servedTopics() {
@@ -151,7 +191,7 @@ final class Mirrors {
         usedBytes = sizeBytes();
         servingCount =
                 slots.values().stream().filter(slot -> slot.serving != null).count();
-        if (usedBytes > maxBytes) {
+        if (usedBytes > maxBytes()) {
             // What is still being built goes first.
             Slot largest = Collections.max(
                     slots.values(),
@@ -162,7 +202,7 @@ final class Mirrors {
     }
 
     private boolean hasRoom() {
-        return sizeBytes() <= maxBytes;
+        return sizeBytes() <= maxBytes();
     }
 
     private long sizeBytes() {
@@ -181,8 +221,8 @@ final class Mirrors {
         Mirror serving = slot.serving;
         TidewaterException failure = serving == null ? null : serving.failure();
         if (failure != null) {
+            end(topic, slot, failure, slot.sizeBytes());
             slot.serving = null;
-            end(topic, slot, failure);
         } else if (serving != null) {
             serving.tick(slot.building != null ? Subject.ALWAYS : slot.demand.oldestWanted());
         }
@@ -200,14 +240,19 @@ final class Mirrors {
     }
 
     private CompletableFuture<?> build(Topic topic, Slot slot, long since) {
-        Builder builder = new Builder(tools, topic, since, maxBytes - usedBytes);
+        Builder builder = new Builder(tools, topic, since, maxBytes() - usedBytes);
         slot.building = builder;
         return builder.start()
                 .whenCompleteAsync(
                         (mirror, problem) -> {
                             slot.building = null;
+                            slot.guess(builder.expectedBytes());
                             if (problem != null) {
-                                end(topic, slot, TidewaterException.from(problem));
+                                end(
+                                        topic,
+                                        slot,
+                                        TidewaterException.from(problem),
+                                        Math.max(builder.sizeBytes(), builder.expectedBytes() / 2));
                             } else if (mirror.isEmpty()) {
                                 slot.demand.cancelAttempt(Threads.nowMillis());
                             } else {
@@ -219,7 +264,8 @@ final class Mirrors {
                         loop);
     }
 
-    private static void end(Topic topic, Slot slot, TidewaterException failure) {
+    private static void end(Topic topic, Slot slot, TidewaterException failure, long sizeBytes) {
+        slot.guess(failure.code() == ErrorCode.TOO_LARGE ? 2 * sizeBytes : 0);
         if (failure.code() == ErrorCode.INTERNAL) {
             LOG.warn("A mirror of table {} has failed", topic.subject.tableId(), failure);
         } else {

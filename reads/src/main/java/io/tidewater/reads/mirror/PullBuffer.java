@@ -74,7 +74,9 @@ final class PullBuffer {
 
     /** Those of the partitions that have not been pulled lately start afresh, at these positions. */
     void startAt(BitSet partitions, long[] positions, long nowNanos) {
-        for (int partition = partitions.nextSetBit(0); partition >= 0; partition = partitions.nextSetBit(partition + 1)) {
+        for (int partition = partitions.nextSetBit(0);
+                partition >= 0;
+                partition = partitions.nextSetBit(partition + 1)) {
             if (ends.positions[partition] == UNKNOWN || nowNanos - pulledNanos[partition] > KEEP_NANOS) {
                 ends.positions[partition] = positions[partition];
                 pulledNanos[partition] = nowNanos;

@@ -58,7 +58,8 @@ final class PullServer {
         AtomicLong replyBytes = new AtomicLong();
         List<CompletableFuture<Result>> results = new ArrayList<>(call.parts().size());
         for (Part part : call.parts()) {
-            results.add(byTable.computeIfAbsent(part.pull().topic().subject.tableId(), table -> prover.prove(table, call.leader()))
+            results.add(byTable.computeIfAbsent(
+                            part.pull().topic().subject.tableId(), table -> prover.prove(table, call.leader()))
                     .thenComposeAsync(positions -> answer(part, positions, isLeader, replyBytes), this::runOnLoop)
                     .handle((answer, failure) -> failure == null ? Result.of(answer) : Result.failed(failure)));
         }
@@ -66,7 +67,8 @@ final class PullServer {
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 
-    private CompletableFuture<Answer> answer(Part part, ProvedPositions positions, boolean isLeader, AtomicLong replyBytes) {
+    private CompletableFuture<Answer> answer(
+            Part part, ProvedPositions positions, boolean isLeader, AtomicLong replyBytes) {
         Proof proof = Proof.of(part, positions, sources.cluster().state().incarnation(), isLeader);
         return sources.logs()
                 .await(proof.mustHaveSurvived(), Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
@@ -95,7 +97,8 @@ final class PullServer {
         long stepBytes = STEP_BYTES * Math.min(topic.subject.shardCount() * part.shardCount(), MAX_STEPS_FOR_SHARD);
         entries.at = 0;
         try (HotRows rows = sources.hotTier().pin(topic.subject.tableId(), wanted, stepBytes)) {
-            PositionRanges covered = new Extractor(topic.layout, buffers).addHot(rows, part.pull().since(), entries, STEP_BYTES);
+            PositionRanges covered = new Extractor(topic.layout, buffers)
+                    .addHot(rows, part.pull().since(), entries, STEP_BYTES);
             int range = 0;
             for (int index = 0; index < through.length; index++) {
                 boolean isCovered = range < covered.size()
@@ -106,7 +109,8 @@ final class PullServer {
             if (range == 0 || range < covered.size()) {
                 throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
             }
-            return answer(through, proof, covered.equals(wanted), Extractor.divide(topic.layout, entries, part.shardCount()));
+            return answer(
+                    through, proof, covered.equals(wanted), Extractor.divide(topic.layout, entries, part.shardCount()));
         } finally {
             buffers.trim();
         }

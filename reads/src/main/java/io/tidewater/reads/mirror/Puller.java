@@ -1,13 +1,11 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tidewater.core.Rendezvous;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.reads.mirror.HubChoice.Team;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Question;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
@@ -32,6 +30,7 @@ final class Puller {
     /** A hub finds a leader late at about the time that it would itself be, and its notice of that needs this long to come. */
     private static final long NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    private static final int MAX_TEAM = 8;
     private static final long ASK_MILLIS = HeldQuestion.MAX_HOLD_MILLIS + 1_000;
 
     final EventExecutor loop;
@@ -50,6 +49,10 @@ final class Puller {
     private Team neighbours = alone;
     private long heardNanos = System.nanoTime();
 
+    Puller(Sources sources, EventExecutor loop, Routes unused) {
+        this(sources, loop);
+    }
+
     Puller(Sources sources, EventExecutor loop) {
         this.sources = sources;
         this.loop = loop;
@@ -58,8 +61,10 @@ final class Puller {
         starts = new Ticks(loop);
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
-        questions = metrics.counter("mirror_hub_asks_total", "Questions that this node's mirrors put to other nodes' hubs");
-        LongAdder reroutes = metrics.counter("mirror_reroutes_total", "Times that a hub was passed by since it failed or was silent");
+        questions =
+                metrics.counter("mirror_hub_asks_total", "Questions that this node's mirrors put to other nodes' hubs");
+        LongAdder reroutes = metrics.counter(
+                "mirror_reroutes_total", "Times that a hub was passed by since it failed or was silent");
         hubs = new HubChoice(sources.node().nodeId(), reroutes::increment);
         peers.serve(PullProtocol.WAITING, (_, hub) -> {
             heardNanos = System.nanoTime();
@@ -99,21 +104,18 @@ final class Puller {
      * In a small cluster each node pulls for itself. Otherwise mirrors ask the cluster's hubs, where their questions meet. A few hubs
      * could not carry the rounds of every node, so busy mirrors have their neighbours for hubs.
      */
-    @SuppressWarnings("ReferenceEquality") // A state is replaced whenever it changes.
+    @SuppressWarnings("ReferenceEquality") // What is unchanged is shared between states.
     Team teamFor(boolean isBusy) {
         if (peers.fanout().isDirect() && (!isBusy || nodeCount() <= MAX_DIRECT_NODES_IF_BUSY)) {
             return alone;
         }
         ClusterState state = sources.cluster().state();
-        if (state != teamsState) {
+        if (state.members() != teamsState.members() || state.reads() != teamsState.reads()) {
             teamsState = state;
-            List<String> readers = state.members().values().stream()
-                    .filter(member -> member.isOnDuty() && member.roles().contains(Member.Role.QUERY))
-                    .map(Member::id)
-                    .sorted(Rendezvous.orderFor("hubs"))
-                    .toList();
-            int size = Math.clamp((int) Math.sqrt(nodeCount()), 1, 6);
-            common = new Team(readers.stream().limit(Math.clamp(nodeCount() / 10, 3, 6)).toList());
+            List<String> readers = Owners.readers(state);
+            List<String> chosen = Owners.hubs(state);
+            int size = Math.clamp((int) Math.sqrt(nodeCount()), 1, MAX_TEAM);
+            common = chosen.isEmpty() ? Team.around("", readers, size) : new Team(chosen);
             neighbours = Team.around(hubs.self, readers, size);
         }
         return isBusy ? neighbours : common;

@@ -139,7 +139,9 @@ final class Rounds {
     /** Whether the question is of this round, and the mirror is still at its positions. A refusal of any other says nothing. */
     boolean awaits(Ask ask) {
         return pending.contains(ask)
-                && Arrays.equals(ask.span.after(), Span.of(ask.partitions, cursor.positions).after());
+                && Arrays.equals(
+                        ask.span.after(),
+                        Span.of(ask.partitions, cursor.positions).after());
     }
 
     /**

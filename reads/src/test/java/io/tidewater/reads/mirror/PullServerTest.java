@@ -40,7 +40,10 @@ class PullServerTest {
         Topic topic =
                 Topic.of(new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {
-            PullProtocol.Part part = new PullProtocol.Part(new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS), new PullProtocol.Span(new int[1], new long[1]), 1);
+            PullProtocol.Part part = new PullProtocol.Part(
+                    new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS),
+                    new PullProtocol.Span(new int[1], new long[1]),
+                    1);
             assertThat(new PullServer(new Sources(node, cluster, logs, null, null, null), loop)
                             .pull(new PullProtocol.Parts("n1", List.of(part))))
                     .isCompletedWithValueMatching(results -> results.getFirst().problem() != null);

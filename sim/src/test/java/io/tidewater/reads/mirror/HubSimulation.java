@@ -48,7 +48,8 @@ final class HubSimulation {
     private final Random random;
     private final boolean hasFaults;
     private final SimulatedTable table;
-    private final Queue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+    private final Queue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private final Map<String, SimulatedHub> hubs = new LinkedHashMap<>();
     private final List<SimulatedMirror> mirrors = new ArrayList<>();
     private final HubChoice.Team team = new HubChoice.Team(HUBS);
@@ -155,7 +156,8 @@ final class HubSimulation {
                 }
             };
             callers.add(caller);
-            Feed feed = feeds.computeIfAbsent(Feed.Key.of(question.pull()), key -> new Feed(key, PARTITIONS, budget, now));
+            Feed feed =
+                    feeds.computeIfAbsent(Feed.Key.of(question.pull()), key -> new Feed(key, PARTITIONS, budget, now));
             feed.add(new HeldQuestion(question, asker, PARTITIONS, now, caller));
             feed.reply(now, false);
         }
@@ -167,7 +169,8 @@ final class HubSimulation {
                     feed.tick();
                     advance(feed);
                     for (SimulatedMirror mirror : mirrors) {
-                        if (feed.held().stream().anyMatch(one -> one.asker.equals(mirror.name) && now - one.cameNanos >= LATE)) {
+                        if (feed.held().stream()
+                                .anyMatch(one -> one.asker.equals(mirror.name) && now - one.cameNanos >= LATE)) {
                             deliver(() -> mirror.choice.heard(name, now));
                         }
                     }
@@ -180,12 +183,17 @@ final class HubSimulation {
             feed.reply(now, happens(50));
             for (Feed.Request request : feed.due(known, now, LATE)) {
                 pulls++;
-                ownParts += (int) request.items().stream().filter(item -> item.only() != null).count();
+                ownParts += (int) request.items().stream()
+                        .filter(item -> item.only() != null)
+                        .count();
                 Consumer<List<Result>> hear = results -> deliver(() -> {
                     feed.take(request, results, now);
                     advance(feed);
                 });
-                call(name, request.source().node(), () -> hear.accept(table.answer(request)),
+                call(
+                        name,
+                        request.source().node(),
+                        () -> hear.accept(table.answer(request)),
                         () -> hear.accept(Collections.nCopies(request.items().size(), LOST)));
             }
         }
@@ -210,7 +218,10 @@ final class HubSimulation {
             this.index = index;
             name = "m" + index;
             choice = new HubChoice(name, () -> {});
-            pull = new MirrorProtocol.Pull(table.topic(index % SimulatedTable.SHARDS), SimulatedTable.INCARNATION, random.nextInt(SimulatedTable.TIMES));
+            pull = new MirrorProtocol.Pull(
+                    table.topic(index % SimulatedTable.SHARDS),
+                    SimulatedTable.INCARNATION,
+                    random.nextInt(SimulatedTable.TIMES));
             rounds = new Rounds(checked, choice);
         }
 
@@ -236,8 +247,11 @@ final class HubSimulation {
         void ask() {
             for (Rounds.Ask ask : rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<Rounds.Ask>of()) {
                 Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()));
-                call(name, ask.hub(),
-                        () -> hubs.computeIfAbsent(ask.hub(), SimulatedHub::new).ask(question, name, result -> hear(ask, result)),
+                call(
+                        name,
+                        ask.hub(),
+                        () -> hubs.computeIfAbsent(ask.hub(), SimulatedHub::new)
+                                .ask(question, name, result -> hear(ask, result)),
                         () -> hear(ask, LOST));
             }
         }
@@ -247,7 +261,10 @@ final class HubSimulation {
                 return;
             }
             if (result.problem() != null && !result.problem().code().isTransient() && rounds.awaits(ask)) {
-                require(hasLostRows() || table.schemaVersion > pull.topic().subject.schemaVersion(), "a mirror ends only for a fault of its own");
+                require(
+                        hasLostRows()
+                                || table.schemaVersion > pull.topic().subject.schemaVersion(),
+                        "a mirror ends only for a fault of its own");
                 mirrors.set(index, new SimulatedMirror(index));
                 return;
             }
@@ -268,7 +285,8 @@ final class HubSimulation {
 
         boolean hasLostRows() {
             return rows.intersects(table.lostRows)
-                    || IntStream.range(0, PARTITIONS).anyMatch(partition -> !table.hasSurvived(partition, rounds.positions()[partition]));
+                    || IntStream.range(0, PARTITIONS)
+                            .anyMatch(partition -> !table.hasSurvived(partition, rounds.positions()[partition]));
         }
 
         void check() {
@@ -281,7 +299,9 @@ final class HubSimulation {
                 require(cut[partition] >= owed[partition], "the cut is fresh");
                 require(Position.index(cut[partition]) % SimulatedTable.BATCH_ROWS == 0, "the cut has whole batches");
                 for (SimulatedTable.Row row : table.rows(partition, checked[partition], cut[partition])) {
-                    require(row.schemaVersion() <= pull.topic().subject.schemaVersion(), "the cut has no later schema's rows");
+                    require(
+                            row.schemaVersion() <= pull.topic().subject.schemaVersion(),
+                            "the cut has no later schema's rows");
                     if (row.shard() == pull.topic().subject.shard()) {
                         require(rows.get(row.number()) || row.time() < pull.since(), "the mirror has the cut's rows");
                         expected.set(row.number());

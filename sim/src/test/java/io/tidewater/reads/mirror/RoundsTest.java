@@ -55,7 +55,9 @@ class RoundsTest {
 
         many.run(1_000);
 
-        assertThat(many.pulls - pulls).as("one pull of each leader in each tick of 4 ms").isLessThanOrEqualTo(250 * SimulatedTable.NODES.size());
+        assertThat(many.pulls - pulls)
+                .as("one pull of each leader in each tick of 4 ms")
+                .isLessThanOrEqualTo(250 * SimulatedTable.NODES.size());
         assertThat(many.ownParts).isEqualTo(ownParts);
     }
 
@@ -69,7 +71,9 @@ class RoundsTest {
         List<Feed.Request> ofLeaders = feed.due(assignments, 0, 10);
         assertThat(feed.due(assignments, 10, 10)).isEmpty();
 
-        ofLeaders.stream().skip(2).forEach(request -> feed.take(request, List.of(PullProtocol.Result.of(answer(0b1, 0))), 1));
+        ofLeaders.stream()
+                .skip(2)
+                .forEach(request -> feed.take(request, List.of(PullProtocol.Result.of(answer(0b1, 0))), 1));
         assertThat(feed.due(assignments, 10, 10))
                 .extracting(request -> request.source().node())
                 .containsExactly("follower0", "follower1");
@@ -134,7 +138,8 @@ class RoundsTest {
 
     private static Feed feedWithQuestion(int partitionCount) {
         MirrorProtocol.Pull pull = new MirrorProtocol.Pull(new SimulatedTable(new Random(1)).topic(0), 1, 0);
-        PullProtocol.Span all = new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
+        PullProtocol.Span all =
+                new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
         Feed feed = new Feed(Feed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), 0);
         feed.add(new HeldQuestion(new PullProtocol.Question(pull, all, true, true), "m", partitionCount, 0, _ -> {}));
         feed.tick();

@@ -35,8 +35,9 @@ final class SimulatedTable {
     record Row(int number, int shard, long time, int schemaVersion) {}
 
     private final Random random;
-    private final List<NavigableMap<Long, Row>> logs =
-            Stream.<NavigableMap<Long, Row>>generate(TreeMap::new).limit(PARTITIONS).toList();
+    private final List<NavigableMap<Long, Row>> logs = Stream.<NavigableMap<Long, Row>>generate(TreeMap::new)
+            .limit(PARTITIONS)
+            .toList();
     private int rowCount;
 
     final long[] replicated = new long[PARTITIONS];
@@ -49,7 +50,9 @@ final class SimulatedTable {
 
     SimulatedTable(Random random) {
         this.random = random;
-        assignments = IntStream.range(0, PARTITIONS).mapToObj(partition -> place(1, partition)).toList();
+        assignments = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> place(1, partition))
+                .toList();
         Arrays.fill(replicated, Position.of(1, 0));
     }
 
@@ -61,7 +64,10 @@ final class SimulatedTable {
     void write() {
         int partition = random.nextInt(PARTITIONS);
         for (int row = 0; row < BATCH_ROWS; row++) {
-            logs.get(partition).put(++replicated[partition], new Row(rowCount++, random.nextInt(SHARDS), random.nextInt(TIMES), schemaVersion));
+            logs.get(partition)
+                    .put(
+                            ++replicated[partition],
+                            new Row(rowCount++, random.nextInt(SHARDS), random.nextInt(TIMES), schemaVersion));
         }
     }
 
@@ -89,14 +95,23 @@ final class SimulatedTable {
 
     List<Result> answer(Feed.Request request) {
         long[] positions = new long[PARTITIONS];
-        Arrays.setAll(positions, partition ->
-                assignments.get(partition).leader().equals(request.source().leader()) && !(isFickle && random.nextInt(30) == 0)
+        Arrays.setAll(
+                positions,
+                partition -> assignments
+                                        .get(partition)
+                                        .leader()
+                                        .equals(request.source().leader())
+                                && !(isFickle && random.nextInt(30) == 0)
                         ? replicated[partition]
                         : ProvedPositions.UNPROVED);
         List<Result> results = new ArrayList<>();
         for (Feed.Item item : request.items()) {
             try {
-                Proof proof = Proof.of(item.part(), new ProvedPositions(positions, schemaVersion), INCARNATION, request.source().isLeader());
+                Proof proof = Proof.of(
+                        item.part(),
+                        new ProvedPositions(positions, schemaVersion),
+                        INCARNATION,
+                        request.source().isLeader());
                 results.add(Result.of(read(item.part(), proof)));
             } catch (TidewaterException e) {
                 results.add(Result.failed(e));
@@ -112,22 +127,33 @@ final class SimulatedTable {
         Subject subject = part.pull().topic().subject;
         boolean isWhole = !isFickle || random.nextInt(10) > 0;
         long[] through = proof.through();
-        List<ByteArrayOutputStream> byShard = Stream.generate(ByteArrayOutputStream::new).limit(part.shardCount()).toList();
+        List<ByteArrayOutputStream> byShard = Stream.generate(ByteArrayOutputStream::new)
+                .limit(part.shardCount())
+                .toList();
         for (int index = 0; index < through.length; index++) {
             int partition = part.span().partitions()[index];
             long after = part.span().after()[index];
             if (!isWhole) {
-                List<Long> ends = new ArrayList<>(logs.get(partition).subMap(after, false, through[index], true).keySet());
+                List<Long> ends = new ArrayList<>(logs.get(partition)
+                        .subMap(after, false, through[index], true)
+                        .keySet());
                 ends.add(after);
                 through[index] = ends.get(random.nextInt(ends.size()));
             }
             for (Row row : rows(partition, after, through[index])) {
                 if (row.time() >= part.pull().since() && row.shard() % subject.shardCount() == subject.shard()) {
-                    byShard.get(row.shard() % part.shardCount()).writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(row.number()).array());
+                    byShard.get(row.shard() % part.shardCount())
+                            .writeBytes(ByteBuffer.allocate(Integer.BYTES)
+                                    .putInt(row.number())
+                                    .array());
                 }
             }
         }
-        return new Answer(through, isWhole ? proof.proved() : new BitSet(), !isWhole, byShard.stream().map(ByteArrayOutputStream::toByteArray).toList());
+        return new Answer(
+                through,
+                isWhole ? proof.proved() : new BitSet(),
+                !isWhole,
+                byShard.stream().map(ByteArrayOutputStream::toByteArray).toList());
     }
 
     private static Assignment place(int epoch, int first) {
