@@ -53,7 +53,7 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         return plan.plain()
                 .filter(_ -> sql.stripLeading().regionMatches(true, 0, "select", 0, 6))
                 .flatMap(Shape::of)
-                .map(shape -> (params, arguments, timeoutMillis) -> run(shape, params, arguments, timeoutMillis));
+                .map(shape -> (params, arguments, _, timeoutMillis) -> run(shape, params, arguments, timeoutMillis));
     }
 
     @Override

@@ -2,8 +2,12 @@ package io.tidewater.scan;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 
 /**
@@ -17,6 +21,9 @@ import java.util.function.Predicate;
  *
  * A queue that stands without growing is one of callers who wait for their answers. One that does not move waits for a failover,
  * and wastes no work. Neither is shed.
+ *
+ * <p>As in FQ-CoDel, callers take turns, and one who had nothing waiting goes first. So a flood hardly delays a quiet caller, and
+ * only callers with their share of the room or more are refused.
  */
 public final class ReadQueue<R> {
     /** A queue whose oldest read has waited this long is standing. */
@@ -41,8 +48,13 @@ public final class ReadQueue<R> {
 
     private static final int TURNS_FOR_ONE_OLDEST = 4;
 
-    /** The oldest first, each with the time at which it came. */
-    private final SequencedMap<R, Long> waiting = new LinkedHashMap<>();
+    private record Arrival(Object caller, long millis) {}
+
+    /** The oldest first. */
+    private final SequencedMap<R, Arrival> waiting = new LinkedHashMap<>();
+
+    /** The same reads. The caller whose turn is next comes first. */
+    private final SequencedMap<Object, SequencedSet<R>> byCaller = new LinkedHashMap<>();
 
     private long intervalMillis;
     private int lengthAtStart;
@@ -60,21 +72,21 @@ public final class ReadQueue<R> {
     }
 
     /** Whether a new read should be added. One that is not counts as refused. */
-    public boolean admits(long nowMillis) {
+    public boolean admits(Object caller, long nowMillis) {
         review(nowMillis);
-        boolean isRefused = isShedding() && waiting.size() >= room;
+        boolean isRefused = isShedding() && waiting.size() >= room && countOf(caller) >= room / (byCaller.size() + 1);
         hasRefused |= isRefused;
         return !isRefused;
     }
 
-    public void add(R read, long nowMillis) {
-        waiting.putLast(read, nowMillis);
-    }
-
-    /** For a read whose turn came to nothing. */
-    public void putBack(R read, long cameMillis) {
-        waiting.putFirst(read, cameMillis);
-        served--;
+    public void add(R read, Object caller, long nowMillis) {
+        waiting.putLast(read, new Arrival(caller, nowMillis));
+        SequencedSet<R> own = byCaller.get(caller);
+        if (own == null) {
+            own = new LinkedHashSet<>();
+            byCaller.putFirst(caller, own);
+        }
+        own.add(read);
     }
 
     /**
@@ -85,8 +97,17 @@ public final class ReadQueue<R> {
         review(nowMillis);
         served++;
         boolean hasBacklog = isStanding(nowMillis) && !(isShedding() && waiting.size() <= 2 * room);
-        turns = hasBacklog ? (turns + 1) % TURNS_FOR_ONE_OLDEST : 0;
-        return (turns == 0 ? waiting.pollFirstEntry() : waiting.pollLastEntry()).getKey();
+        turns = (turns + 1) % TURNS_FOR_ONE_OLDEST;
+        R read = waiting.firstEntry().getKey();
+        if (turns != 0 && (hasBacklog || isShedding())) {
+            Map.Entry<Object, SequencedSet<R>> next = byCaller.firstEntry();
+            byCaller.putLast(next.getKey(), next.getValue());
+            read = hasBacklog ? next.getValue().getLast() : next.getValue().getFirst();
+        } else {
+            turns = 0;
+        }
+        remove(read);
+        return read;
     }
 
     /** Takes those that can share another's turn. */
@@ -109,16 +130,25 @@ public final class ReadQueue<R> {
     /** For a queue that has reached its owner's bound. */
     public R removeOldest() {
         hasRefused = true;
-        return waiting.pollFirstEntry().getKey();
+        R oldest = waiting.firstEntry().getKey();
+        remove(oldest);
+        return oldest;
     }
 
     public void remove(R read) {
-        waiting.remove(read);
+        Arrival arrival = waiting.remove(read);
+        if (arrival != null) {
+            SequencedSet<R> own = Objects.requireNonNull(byCaller.get(arrival.caller()));
+            own.remove(read);
+            if (own.isEmpty()) {
+                byCaller.remove(arrival.caller());
+            }
+        }
     }
 
     public List<R> removeAll(Predicate<R> which) {
-        List<R> removed = new ArrayList<>();
-        waiting.keySet().removeIf(read -> which.test(read) && removed.add(read));
+        List<R> removed = waiting.keySet().stream().filter(which).toList();
+        removed.forEach(this::remove);
         return removed;
     }
 
@@ -130,6 +160,11 @@ public final class ReadQueue<R> {
 
     public int size() {
         return waiting.size();
+    }
+
+    public int countOf(Object caller) {
+        SequencedSet<R> own = byCaller.get(caller);
+        return own == null ? 0 : own.size();
     }
 
     public boolean isEmpty() {
@@ -147,7 +182,7 @@ public final class ReadQueue<R> {
     }
 
     private boolean isStanding(long nowMillis) {
-        return !waiting.isEmpty() && nowMillis - waiting.firstEntry().getValue() >= TARGET_MILLIS;
+        return !waiting.isEmpty() && nowMillis - waiting.firstEntry().getValue().millis() >= TARGET_MILLIS;
     }
 
     private void review(long nowMillis) {

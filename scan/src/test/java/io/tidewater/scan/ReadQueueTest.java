@@ -49,6 +49,20 @@ class ReadQueueTest {
     }
 
     @Test
+    void aQuietCallerIsNeitherRefusedNorKeptWaitingByAFlood() {
+        run(500, 3_000, 1_000);
+        while (nowMillis < 10_000) {
+            run(37, 3_000, 1_000);
+            offer();
+            assertThat(queue.admits("quiet", nowMillis)).isTrue();
+            queue.add(new Read(count++, nowMillis), "quiet", nowMillis);
+            run(2, 3_000, 1_000);
+            assertThat(queue.countOf("quiet")).isZero();
+        }
+        assertThat(queue.isShedding()).isTrue();
+    }
+
+    @Test
     void aCrowdThatWaitsForItsAnswersIsNeverRefused() {
         for (int caller = 0; caller < 3_000; caller++) {
             offer();
@@ -106,8 +120,8 @@ class ReadQueueTest {
     }
 
     private void offer() {
-        if (queue.admits(nowMillis)) {
-            queue.add(new Read(count++, nowMillis), nowMillis);
+        if (queue.admits("flood", nowMillis)) {
+            queue.add(new Read(count++, nowMillis), "flood", nowMillis);
         } else {
             refusedAtOnce++;
         }

@@ -16,6 +16,11 @@ interface Interposer {
         return EnginePart.start(node, cache);
     }
 
+    /** Whether the admin key's changes go to the process's audit log. */
+    default boolean isAudited() {
+        return true;
+    }
+
     default Catalog catalogForQueries(Catalog real) {
         return real;
     }

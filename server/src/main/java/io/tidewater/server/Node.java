@@ -107,7 +107,7 @@ public final class Node implements AutoCloseable {
         Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
                 .path();
 
-        Gatekeeper gatekeeper = security.newGatekeeper();
+        Gatekeeper gatekeeper = security.newGatekeeper(interposer.isAudited());
 
         // Clients' sockets have threads of their own, so that thousands of them cannot delay replies between nodes.
         Network inbound = own(Network.paced("native", Math.ceilDiv(own.cores(), 4)));

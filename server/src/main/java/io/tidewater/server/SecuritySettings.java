@@ -87,8 +87,8 @@ final class SecuritySettings {
         calling = hasTls ? Tls.trusting(has(CA_FILE) ? path(CA_FILE) : null) : null;
     }
 
-    Gatekeeper newGatekeeper() {
-        return new Gatekeeper(settings.get(SECRET), settings.get(ADMIN_KEY));
+    Gatekeeper newGatekeeper(boolean isAudited) {
+        return new Gatekeeper(settings.get(SECRET), settings.get(ADMIN_KEY), isAudited);
     }
 
     /** Each port has its own. */

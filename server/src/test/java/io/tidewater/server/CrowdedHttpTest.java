@@ -78,7 +78,7 @@ class CrowdedHttpTest {
     /** A POST is a statement that takes 10 ms of the connections' thread, and a GET stands for a write. Neither needs a lease. */
     private InetSocketAddress listen() {
         SecuritySettings security = new SecuritySettings(new Settings(Map.of()), true);
-        HttpRoutes routes = new HttpRoutes(security.newGatekeeper());
+        HttpRoutes routes = new HttpRoutes(security.newGatekeeper(true));
         routes.addForOperators("GET", "/work", (exchange, _) -> exchange.send(200, "text/plain", new byte[0]));
         routes.addPrompt("POST", "/work", exchange -> {
             Threads.backOff(10);

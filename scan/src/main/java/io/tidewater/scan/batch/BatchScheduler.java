@@ -81,8 +81,8 @@ public final class BatchScheduler implements AutoCloseable {
      * Reads at a cut with all that was replicated before this call. The result is empty if the read is to be run by itself. It fails
      * with OVERLOADED, or with UNAVAILABLE if this node is cut off. Any thread may call, and what follows must be short.
      */
-    public CompletableFuture<Optional<ReadResult>> submit(ReadRequest<?, ?> request, int timeoutMillis) {
-        PendingRead<?, ?> read = new PendingRead<>(request, timeoutMillis);
+    public CompletableFuture<Optional<ReadResult>> submit(ReadRequest<?, ?> request, Object caller, int timeoutMillis) {
+        PendingRead<?, ?> read = new PendingRead<>(request, caller, timeoutMillis);
         Object queueKey = request.queueKey();
         long tableId = request.open().tableId();
         loop.execute(() -> {

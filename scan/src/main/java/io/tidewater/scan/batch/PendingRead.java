@@ -20,10 +20,12 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
     /** Empty if the read is to be run by itself. */
     final CompletableFuture<Optional<ReadResult>> answer = new CompletableFuture<>();
 
+    private final Object caller;
     private final long untilMillis;
     private final long heapBytes;
 
-    PendingRead(ReadRequest<S, P> request, int timeoutMillis) {
+    PendingRead(ReadRequest<S, P> request, Object caller, int timeoutMillis) {
+        this.caller = caller;
         this.request = request;
         // The other half is kept for running it by itself.
         untilMillis = Deadline.nowMillis() + timeoutMillis / 2;
@@ -39,6 +41,11 @@ final class PendingRead<S, P> implements ReadBatcher.Read {
     @Override
     public @Nullable Object exclusiveKey() {
         return request.isExclusive() ? request.parameters() : null;
+    }
+
+    @Override
+    public Object caller() {
+        return caller;
     }
 
     @Override

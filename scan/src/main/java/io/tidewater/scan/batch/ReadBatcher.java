@@ -28,6 +28,9 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
         @Nullable
         Object exclusiveKey();
 
+        /** Equal for the reads of one client. */
+        Object caller();
+
         /** After this, the read is no longer worth starting. */
         long untilMillis();
 
@@ -92,8 +95,8 @@ final class ReadBatcher<R extends ReadBatcher.Read> {
 
     void add(Object queueKey, R read, long nowMillis) {
         Queue<R> queue = queues.computeIfAbsent(queueKey, _ -> new Queue<>(nowMillis));
-        if (queue.waiting.admits(nowMillis)) {
-            queue.waiting.add(read, nowMillis);
+        if (queue.waiting.admits(read.caller(), nowMillis)) {
+            queue.waiting.add(read, read.caller(), nowMillis);
             waitingBytes += read.heapBytes();
         } else {
             read.refuse();

@@ -40,6 +40,11 @@ class ReadBatcherTest {
         }
 
         @Override
+        public Object caller() {
+            return "ann";
+        }
+
+        @Override
         public long untilMillis() {
             return untilMillis;
         }

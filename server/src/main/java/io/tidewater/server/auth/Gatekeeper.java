@@ -20,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 public final class Gatekeeper implements Keys {
     private final String clusterSecret;
     private final @Nullable KeyHashes adminKey;
+    private final boolean isAudited;
     private final Access everything = new Everything();
     private volatile @Nullable KeyRing ring;
 
     /** An empty secret or key lets everyone in, which a node allows only on loopback. */
     public Gatekeeper(String clusterSecret, String adminKey) {
+        this(clusterSecret, adminKey, true);
+    }
+
+    public Gatekeeper(String clusterSecret, String adminKey, boolean isAudited) {
+        this.isAudited = isAudited;
         this.clusterSecret = clusterSecret;
         this.adminKey = adminKey.isEmpty() ? null : KeyHashes.of(adminKey);
     }
@@ -93,7 +99,9 @@ public final class Gatekeeper implements Keys {
 
     public SocketPeers.Caller admit(Hello hello) {
         if (hello.nodeId() == null) {
-            return new SocketPeers.Caller("", admitClient(hello.secret()));
+            // Queues of reads tell callers apart by their Access, so each connection has its own.
+            Access access = admitClient(hello.secret());
+            return new SocketPeers.Caller("", isFromSettings(access) ? new Everything() : access);
         }
         if (!isClusterSecret(hello.secret())) {
             throw new TidewaterException(
@@ -119,6 +127,11 @@ public final class Gatekeeper implements Keys {
         @Override
         public boolean allows(Right right, String table) {
             return true;
+        }
+
+        @Override
+        public boolean isAudited() {
+            return isAudited;
         }
 
         @Override

@@ -51,6 +51,11 @@ public interface Access {
         return QueryQuota.UNLIMITED;
     }
 
+    /** False only inside a warm-up's private cluster, whose definitions are no user's doing. */
+    default boolean isAudited() {
+        return true;
+    }
+
     /** The principal, as people know it. The admin key is admin, and so is everyone in a cluster without keys. */
     default String who() {
         return principal().isEmpty() ? "admin" : principal();

@@ -224,7 +224,7 @@ final class Admission {
     }
 
     private synchronized boolean offerShort(Ticket ticket, List<Long> tableIds, Access access) {
-        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), Deadline.nowMillis());
+        return lanes.offerShort(ticket, List.of(tableIds, access.principal()), access, Deadline.nowMillis());
     }
 
     private synchronized boolean offerLong(Ticket ticket, Access access) {

@@ -88,7 +88,7 @@ public final class BatchedReads implements ShortReadPath {
 
         @Override
         public @Nullable CompletableFuture<Optional<Answer>> run(
-                List<@Nullable Object> params, Arguments arguments, int timeoutMillis) {
+                List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis) {
             if (timeoutMillis < BatchScheduler.LEAST_TIMEOUT_MILLIS
                     || (toSkip.get() > 0 && toSkip.getAndDecrement() > 0)) {
                 return null;
@@ -100,7 +100,7 @@ public final class BatchedReads implements ShortReadPath {
             if (steps == null || request == null) {
                 return null;
             }
-            return scheduler.submit(request, timeoutMillis).thenApply(result -> {
+            return scheduler.submit(request, caller, timeoutMillis).thenApply(result -> {
                 Optional<Answer> answer = result.map(rows -> finish(steps, rows));
                 adjustSkipping(answer.isPresent());
                 return answer;

@@ -106,21 +106,25 @@ final class Lanes<Q> {
         return hasRoom;
     }
 
-    /** False if the queue is full or overloaded. One that others have filled still takes a few for these tables. */
-    boolean offerShort(Q query, Object tables, long nowMillis) {
+    /** False if the queue is full or overloaded. One that others have filled still takes a few for these tables, and of a quiet caller. */
+    boolean offerShort(Q query, Object tables, Object caller, long nowMillis) {
         Party party = parties.get(tables);
-        if (!hasRoom(waitingShort(), party == null ? 0 : party.waiting.size())) {
+        // Quiet callers get only part of the reserve, since there can be any number of them.
+        boolean isQuiet = party != null
+                && party.waiting.countOf(caller) < limits.shortPlaces()
+                && waitingShort() < limits.queueLength() + (long) limits.queueLength() / RESERVE_DIVISOR;
+        if (!isQuiet && !hasRoom(waitingShort(), party == null ? 0 : party.waiting.size())) {
             if (party != null) {
                 party.waiting.noteRefusal(nowMillis);
             }
             return false;
         }
         party = parties.computeIfAbsent(tables, _ -> new Party(tables, nowMillis));
-        if (!party.waiting.admits(nowMillis)) {
+        if (!party.waiting.admits(caller, nowMillis)) {
             return false;
         }
         partyOf.put(query, party);
-        party.waiting.add(query, nowMillis);
+        party.waiting.add(query, caller, nowMillis);
         return true;
     }
 

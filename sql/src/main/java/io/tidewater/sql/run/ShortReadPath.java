@@ -15,9 +15,12 @@ public interface ShortReadPath {
         /**
          * Reads at a cut with all that was replicated before this call. It gives null, or throws, if these values do not suit the path.
          * The result is empty if the path declines the statement after all.
+         *
+         * @param caller equal for the reads of one client, so that a queue can be fair to each
          */
         @Nullable
-        CompletableFuture<Optional<Answer>> run(List<@Nullable Object> params, Arguments arguments, int timeoutMillis);
+        CompletableFuture<Optional<Answer>> run(
+                List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis);
     }
 
     /** @param lastNode the node that it waited for longest, if that is known */

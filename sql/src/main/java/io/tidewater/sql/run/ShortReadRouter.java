@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,22 +39,19 @@ public final class ShortReadRouter implements ShortReads {
     /** A statement in parentheses has none. */
     private static final Set<String> FIRST_KEYWORDS = Set.of("SELECT", "WITH", "FROM", "");
 
-    /** Each asks every leader. */
-    private static final int MAX_TOKEN_CHECKS = 16;
-
     record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
 
     private final PlanCache plans;
     private final QueryLog log;
-    private final Supplier<Cuts> cuts;
+    private final TokenChecks tokenChecks;
     private final List<ShortReadPath> paths;
-    private final Semaphore tokenChecks = new Semaphore(MAX_TOKEN_CHECKS);
 
     /** @param paths the cheapest first */
     public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
         this.plans = coordinator.planCache();
         this.log = coordinator.log();
-        this.cuts = cuts;
+        this.tokenChecks = new TokenChecks(
+                (tableId, tokens, deadline) -> cuts.get().choose(tableId, tokens, List.of(), false, deadline));
         this.paths = paths;
     }
 
@@ -136,7 +132,7 @@ public final class ShortReadRouter implements ShortReads {
                 Route route, CachedPlan plan, List<@Nullable Object> params) {
             try {
                 return route.statement()
-                        .run(params, new Arguments(params, plan.parameterCount, Instant.now()), leftMillis());
+                        .run(params, new Arguments(params, plan.parameterCount, Instant.now()), access, leftMillis());
             } catch (TidewaterException _) {
                 return null;
             }
@@ -147,24 +143,18 @@ public final class ShortReadRouter implements ShortReads {
             if (cutOf(answer).provesAll(request.after())) {
                 return CompletableFuture.completedFuture(logged(route, table, answer));
             }
-            return survived(table.id()).thenApply(isProved -> {
-                if (isProved) {
-                    return logged(route, table, answer);
-                }
-                route.counters().declined().increment();
-                return Optional.empty();
-            });
-        }
-
-        private CompletableFuture<Boolean> survived(long tableId) {
-            if (!tokenChecks.tryAcquire()) {
-                return CompletableFuture.completedFuture(false);
-            }
-            return cuts.get()
-                    .choose(tableId, request.after(), List.of(), false, Deadline.afterMillis(leftMillis() / 2))
-                    .handle((_, failure) -> {
-                        tokenChecks.release();
-                        return failure == null;
+            Deadline deadline = Deadline.afterMillis(leftMillis() / 2);
+            long bytes = answer.page().batches().stream()
+                    .mapToLong(ColumnBatch::sizeBytes)
+                    .sum();
+            return tokenChecks
+                    .survived(table.id(), request.after(), bytes, deadline)
+                    .thenApply(isProved -> {
+                        if (isProved) {
+                            return logged(route, table, answer);
+                        }
+                        route.counters().declined().increment();
+                        return Optional.empty();
                     });
         }
 

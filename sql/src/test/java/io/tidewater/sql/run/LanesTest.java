@@ -55,7 +55,7 @@ class LanesTest {
         int refused = 0;
         for (int millis = 0; millis < 5_000; millis += 10) {
             for (int query = millis; query < millis + 3; query++) {
-                refused += busy.offerShort(query, "t", millis) ? 0 : 1;
+                refused += busy.offerShort(query, "t", "ann", millis) ? 0 : 1;
             }
             for (int query : running) {
                 busy.remove(query, millis);
@@ -65,7 +65,7 @@ class LanesTest {
 
         assertThat(refused).isGreaterThan(300);
         assertThat(busy.waitingCount()).isLessThan(30);
-        assertThat(busy.offerShort(-1, "other table", 5_000)).isTrue();
+        assertThat(busy.offerShort(-1, "other table", "ann", 5_000)).isTrue();
     }
 
     @Test
@@ -80,7 +80,7 @@ class LanesTest {
     void onlyABoundedNumberMayOverstay() {
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offerShort("quick", "t", 0);
+        lanes.offerShort("quick", "t", "ann", 0);
 
         assertThat(lanes.decide(2_000))
                 .isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of("slow 2"), List.of()));
@@ -89,7 +89,7 @@ class LanesTest {
     @Test
     void whenNoQueryIsQuickFewAreEndedForTheNext() {
         Lanes<Integer> busy = new Lanes<>(new Lanes.Limits(4, 1, 100, 1_000, true));
-        IntStream.range(0, 100).forEach(query -> busy.offerShort(query, "t", 0));
+        IntStream.range(0, 100).forEach(query -> busy.offerShort(query, "t", "ann", 0));
 
         assertThat(IntStream.range(0, 6)
                         .map(second -> busy.decide(1_000L * second).evicted().size()))
@@ -101,7 +101,7 @@ class LanesTest {
         lanes.resize(new Lanes.Limits(1, 1, 2, 1_000, false));
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offerShort("next", "t", 2_000);
+        lanes.offerShort("next", "t", "ann", 2_000);
 
         assertThat(lanes.decide(9_000)).isEqualTo(new Lanes.Decisions<>(List.of(), List.of(), List.of()));
     }
@@ -133,11 +133,11 @@ class LanesTest {
     @Test
     void aTableThatFillsThePlacesAndTheQueueDoesNotHoldUpAnother() {
         List.of("stuck", "waiting 1", "waiting 2").forEach(query -> start(query, false, 0));
-        assertThat(lanes.offerShort("waiting 3", "t", 0)).isFalse();
+        assertThat(lanes.offerShort("waiting 3", "t", "ann", 0)).isFalse();
 
-        assertThat(lanes.offerShort("other 1", "other table", 0)).isTrue();
+        assertThat(lanes.offerShort("other 1", "other table", "ann", 0)).isTrue();
         assertThat(lanes.decide(0).started()).containsExactly("other 1");
-        assertThat(lanes.offerShort("other 2", "other table", 0)).isTrue();
+        assertThat(lanes.offerShort("other 2", "other table", "ann", 0)).isTrue();
         assertThat(lanes.decide(0).started()).isEmpty();
         lanes.remove("other 1", 0);
         assertThat(lanes.decide(0).started()).containsExactly("other 2");
@@ -155,7 +155,7 @@ class LanesTest {
     }
 
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(isLong ? lanes.offerLong(query, "ann") : lanes.offerShort(query, "t", nowMillis))
+        assertThat(isLong ? lanes.offerLong(query, "ann") : lanes.offerShort(query, "t", "ann", nowMillis))
                 .isTrue();
         return lanes.decide(nowMillis).started();
     }

@@ -1,0 +1,84 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Token;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds out whether tokens of earlier epochs have survived. When leaders move, every open read has such a token at once. Each check
+ * asks every leader, so beyond a few, the reads of a table share the next. Any thread may call.
+ */
+final class TokenChecks {
+    static final int MAX_RUNNING = 16;
+
+    private static final long MAX_WAITING_BYTES = 16 << 20;
+
+    /** About what a read holds beside its rows. */
+    private static final int READ_BYTES = 4 << 10;
+
+    interface Leaders {
+        /** Fails unless all the tokens have survived. It does not block. */
+        CompletableFuture<?> check(long tableId, List<Token> tokens, Deadline deadline);
+    }
+
+    private record Waiter(List<Token> tokens, long bytes, Deadline deadline, CompletableFuture<Boolean> survived) {}
+
+    private final Leaders leaders;
+    private final SequencedMap<Long, List<Waiter>> waitingByTable = new LinkedHashMap<>();
+    private long waitingBytes;
+    private int running;
+
+    TokenChecks(Leaders leaders) {
+        this.leaders = leaders;
+    }
+
+    /** False if it is not known. The read must then run by itself, which also tells whose token was lost. */
+    CompletableFuture<Boolean> survived(long tableId, List<Token> tokens, long rowBytes, Deadline deadline) {
+        Waiter waiter = new Waiter(tokens, READ_BYTES + rowBytes, deadline, new CompletableFuture<>());
+        synchronized (this) {
+            if (waitingBytes >= MAX_WAITING_BYTES) {
+                return CompletableFuture.completedFuture(false);
+            }
+            waitingBytes += waiter.bytes();
+            waitingByTable.computeIfAbsent(tableId, _ -> new ArrayList<>()).add(waiter);
+        }
+        startNext(0);
+        return waiter.survived().completeOnTimeout(false, deadline.remainingMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void startNext(int ended) {
+        Map.Entry<Long, List<Waiter>> next;
+        synchronized (this) {
+            running -= ended;
+            if (running == MAX_RUNNING || waitingByTable.isEmpty()) {
+                return;
+            }
+            running++;
+            next = waitingByTable.pollFirstEntry();
+            waitingBytes -= next.getValue().stream().mapToLong(Waiter::bytes).sum();
+        }
+        List<Waiter> group = next.getValue();
+        List<Token> tokens = group.stream()
+                .flatMap(waiter -> waiter.tokens().stream())
+                .distinct()
+                .toList();
+        Deadline latest = Collections.max(
+                        group,
+                        Comparator.comparingInt(waiter -> waiter.deadline().remainingMillis()))
+                .deadline();
+        var _ = CompletableFuture.completedFuture(tokens)
+                .thenCompose(all -> leaders.check(next.getKey(), all, latest))
+                .whenComplete((_, failure) -> {
+                    startNext(1);
+                    group.forEach(waiter -> waiter.survived().complete(failure == null));
+                });
+    }
+}
