@@ -147,6 +147,17 @@ class SplitQueriesTest {
     }
 
     @Test
+    void theTotalsOfOneGroupsKeysAreSummedUpWhereTheRowsAre() {
+        String totals = "SELECT k, count(*), sum(n) FROM large %s GROUP BY 1";
+
+        assertThat(explain(totals.formatted(""))).contains("by ranges of");
+        assertThat(explain(totals.formatted("WHERE g = 7")))
+                .contains("partial aggregate")
+                .doesNotContain("by ranges of");
+        assertThat(explain(totals.formatted("WHERE s = 'key 7'"))).doesNotContain("by ranges of");
+    }
+
+    @Test
     void oneCustomersBillIsALookup() throws SQLException {
         String latest = "SELECT * FROM large QUALIFY row_number() OVER (PARTITION BY k, g ORDER BY n) = 1";
         run("CREATE VIEW latest AS " + latest);

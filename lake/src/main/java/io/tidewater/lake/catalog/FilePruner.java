@@ -96,8 +96,8 @@ final class FilePruner {
                 filter.upper() instanceof Long value ? value : Long.MAX_VALUE,
                 anyOf.length == 0 ? Long.MAX_VALUE : anyOf[anyOf.length - 1]);
         checks.add(new Check(filter.fieldId(), bounds -> {
-            long from = Math.max(lower, Bounds.number(bounds.lower(), Long.MIN_VALUE));
-            long to = Math.min(upper, Bounds.number(bounds.upper(), Long.MAX_VALUE));
+            long from = Math.max(lower, ColumnBounds.number(bounds.lower(), Long.MIN_VALUE));
+            long to = Math.min(upper, ColumnBounds.number(bounds.upper(), Long.MAX_VALUE));
             if (from > to || anyOf.length == 0) {
                 return from <= to;
             }

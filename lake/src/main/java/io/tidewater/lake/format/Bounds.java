@@ -5,8 +5,6 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -55,23 +53,14 @@ public final class Bounds {
         return fieldId -> ColumnBounds.isListed(table, fieldId) || uuids.get(fieldId);
     }
 
-    /** A whole number of either width, since a column may have been widened after the file was written. */
-    public static long number(byte @Nullable [] bound, long ifUnknown) {
-        if (bound == null) {
-            return ifUnknown;
-        }
-        ByteBuffer buffer = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
-        return bound.length == Integer.BYTES ? buffer.getInt() : buffer.getLong();
-    }
-
     public static Times times(DataFile file, Column time) {
         ColumnBounds bounds = of(file, time.fieldId());
         if (bounds == null) {
             return new Times(Long.MIN_VALUE, Long.MAX_VALUE, true);
         }
         return new Times(
-                micros(time, number(bounds.lower(), Long.MIN_VALUE)),
-                micros(time, number(bounds.upper(), Long.MAX_VALUE)),
+                micros(time, ColumnBounds.number(bounds.lower(), Long.MIN_VALUE)),
+                micros(time, ColumnBounds.number(bounds.upper(), Long.MAX_VALUE)),
                 bounds.nullCount() != 0);
     }
 

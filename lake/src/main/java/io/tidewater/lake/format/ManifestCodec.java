@@ -107,7 +107,7 @@ public final class ManifestCodec {
     /** Iceberg allows a widened column's old 4-byte bounds, but pyiceberg 0.11 fails on them. */
     private static ByteBuffer bound(byte[] bytes, boolean bigint) {
         return bigint && bytes.length == Integer.BYTES
-                ? Conversions.toByteBuffer(Types.LongType.get(), Bounds.number(bytes, 0))
+                ? Conversions.toByteBuffer(Types.LongType.get(), ColumnBounds.number(bytes, 0))
                 : ByteBuffer.wrap(bytes);
     }
 }

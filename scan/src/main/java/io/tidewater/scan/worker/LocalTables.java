@@ -27,8 +27,12 @@ import java.util.stream.Stream;
 public final class LocalTables {
     private static final int SAMPLED_FILES = 32;
 
-    /** The rows in the files that a read's filters leave, and in the hot tier. */
-    public record Size(long fileRows, long hotRows) {
+    /**
+     * The rows in the files that a read's filters leave, and in the hot tier.
+     *
+     * @param matchingFileRows an estimate of how many of those in files have the values that the filters name
+     */
+    public record Size(long fileRows, double matchingFileRows, long hotRows) {
         public long rows() {
             return fileRows + hotRows;
         }
@@ -88,7 +92,14 @@ public final class LocalTables {
     public Size sizeOf(TableRead read, Deadline deadline) {
         try (TableVersion version = tools.pin(read, deadline);
                 Stream<DataFile> files = version.files(read.filters(), null, deadline)) {
-            return new Size(files.mapToLong(DataFile::rowCount).sum(), read.hotRows(version.boundary()));
+            long rows = 0;
+            double matching = 0;
+            for (Iterator<DataFile> rest = files.iterator(); rest.hasNext(); ) {
+                DataFile file = rest.next();
+                rows += file.rowCount();
+                matching += file.rowCount() * Selectivity.of(read.filters(), file);
+            }
+            return new Size(rows, matching, read.hotRows(version.boundary()));
         }
     }
 

@@ -2,6 +2,8 @@ package io.tidewater.spi.lake;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.TableDefinition;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,15 @@ public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower,
 
     /** With the partition, the position, the key and the time. */
     public static final int MAX_LISTED = LISTED_USER_FIELDS + 4;
+
+    /** A whole number of either width, since a column may have been widened after the file was written. */
+    public static long number(byte @Nullable [] bound, long ifUnknown) {
+        if (bound == null) {
+            return ifUnknown;
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        return bound.length == Integer.BYTES ? buffer.getInt() : buffer.getLong();
+    }
 
     /**
      * Whether the catalog lists a field's bounds: those of the key, the time and the first few columns. Every node keeps them on

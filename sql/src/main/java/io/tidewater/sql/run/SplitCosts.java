@@ -41,6 +41,9 @@ final class SplitCosts implements Alternatives.Costs {
     /** What every part does again may come to this many times the work that they share. Beyond that, DuckDB spills instead. */
     private static final int MAX_REPEATED_WORK = 8;
 
+    /** Sending and merging a partial aggregate's row costs about as much as having this many in the files that a part fetches. */
+    private static final int PARTIAL_ROW_COST = 16;
+
     private static final int MAX_PARTS = 4_096;
     private static final int MAX_TRIED = 3;
 
@@ -152,7 +155,7 @@ final class SplitCosts implements Alternatives.Costs {
         return Optional.of(new Verdict(option, even, repeated / shared, isRanged ? largest : null));
     }
 
-    /** Partial aggregates where the rows are fetch no file, and may be kept. They lose only if there is a group for each of many keys. */
+    /** Partial aggregates where the rows are fetch no file, and may be kept. They lose only if they send a group for each of many keys. */
     private boolean beatsSummingUp(Split.Option option, Origin largest, boolean isRanged) {
         List<String> summed = option.inputs().stream()
                 .filter(input -> isSummedUp(scanOf(input)) && rowsOf(input) > smallRows)
@@ -164,6 +167,7 @@ final class SplitCosts implements Alternatives.Costs {
                         && largest.column().fieldId()
                                 == scanOf(largest.input()).table().keyFieldId()
                         && size.hotRows() < size.fileRows()
+                        && size.matchingFileRows() * PARTIAL_ROW_COST > size.fileRows()
                         && option.by().stream().map(Origin::input).toList().containsAll(summed)
                         && spreadOf(largest).hasMoreValuesThan(smallRows));
     }
@@ -192,7 +196,7 @@ final class SplitCosts implements Alternatives.Costs {
         return sizes.computeIfAbsent(input, _ -> {
             TableRead read = reads.apply(scanOf(input));
             return LiveScans.isLookup(scanOf(input).table(), read.filters())
-                    ? new LocalTables.Size(0, 0)
+                    ? new LocalTables.Size(0, 0, 0)
                     : splits.tables().sizeOf(read, deadline);
         });
     }
