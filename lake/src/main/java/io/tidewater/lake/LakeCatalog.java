@@ -9,8 +9,10 @@ import io.tidewater.core.Token;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -134,6 +137,11 @@ final class LakeCatalog implements Catalog {
     @Override
     public void onVersion(LongConsumer listener) {
         versions.onVersion(listener);
+    }
+
+    @Override
+    public void noteLookup(long tableId, List<DataFile> files) {
+        ReadSamples.draw(tableId, files, ThreadLocalRandom.current()).ifPresent(roles::report);
     }
 
     @Override

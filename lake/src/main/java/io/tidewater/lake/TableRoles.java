@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
@@ -12,11 +13,13 @@ import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
 import io.tidewater.lake.upkeep.Garbage;
+import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.lake.upkeep.Upkeep;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -56,6 +59,13 @@ final class TableRoles implements AutoCloseable {
                         Committer.DEFINE,
                         (request, _) -> committer(request.table().id())
                                 .submit(new Change.Define(request.table()), request.incarnation()));
+        node.peers().serve(ReadSamples.REPORT, (sample, _) -> {
+            Office office = offices.get(sample.tableId());
+            if (office != null) {
+                office.upkeep().readSamples().add(sample);
+            }
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
         PendingSeals.serve(node.peers(), tableId -> {
             Attendance table = tables.get(tableId);
             return table == null ? Long.MAX_VALUE : table.sealer().oldestBasis();
@@ -71,6 +81,13 @@ final class TableRoles implements AutoCloseable {
         Attendance table = tables.get(tableId);
         if (table != null) {
             action.accept(table.sealer());
+        }
+    }
+
+    void report(ReadSamples.Sample sample) {
+        TablePlacement table = services.cluster().state().tables().get(sample.tableId());
+        if (table != null) {
+            node.peers().send(table.committer(), ReadSamples.REPORT, sample);
         }
     }
 

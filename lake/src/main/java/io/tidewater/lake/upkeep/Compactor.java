@@ -105,6 +105,10 @@ final class Compactor implements AutoCloseable {
         task.wake();
     }
 
+    ReadSamples readSamples() {
+        return policy.readSamples();
+    }
+
     /** The bytes that the merges which are due or running have to read. */
     long debtBytes() {
         return debtBytes;

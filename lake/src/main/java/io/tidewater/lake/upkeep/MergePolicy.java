@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  * if it makes even the largest of them several times larger. So a row is rewritten a logarithmic number of times on its
  * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old
  * days under a backfill wait until it pauses, or for many more. A group that has gone quiet is tidied up at a small,
- * fixed rate of work.
+ * fixed rate of work. Files are merged sooner once {@linkplain ReadSamples lookups have paid for it}.
  */
 public final class MergePolicy {
     private static final int OLD_DAY_FAN_IN = 100;
@@ -39,6 +39,9 @@ public final class MergePolicy {
 
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
     private static final long TINY_ROWS = 8_192;
+
+    /** What any merge costs in requests and a commit, as rows. */
+    private static final long MERGE_OVERHEAD_ROWS = 500_000;
 
     private static final long QUIET_MILLIS = 3_000;
     private static final long QUIET_ROWS_PER_MILLI = 50;
@@ -68,10 +71,16 @@ public final class MergePolicy {
 
     private Map<Integer, Activity> activity = Map.of();
     private boolean trickling;
+    private final ReadSamples readSamples = new ReadSamples();
 
     public MergePolicy(LakeSettings settings) {
         this.settings = settings;
         this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
+    }
+
+    /** Any thread may add to them. */
+    public ReadSamples readSamples() {
+        return readSamples;
     }
 
     /** The gaps between a trickle's seals are no quiet: tidying in each would double the table's requests. */
@@ -107,6 +116,7 @@ public final class MergePolicy {
             planGroup(root, group, recent ? recentFanIn : OLD_DAY_FAN_IN, quietMillis, jobs);
         });
         activity = seen;
+        readSamples.retainOnly(files.stream().map(FileEntry::key));
         jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));
         return jobs;
     }
@@ -170,11 +180,13 @@ public final class MergePolicy {
         int due = 0;
         long bytes = 0;
         long totalRows = 0;
+        long paidRows = 0;
         for (int count = 1; count <= ascending.size(); count++) {
             DataFile largest = ascending.get(count - 1).file();
             long rows = Math.max(TINY_ROWS, largest.rowCount());
             bytes += largest.sizeBytes();
             totalRows += rows;
+            paidRows += count == 1 ? 0 : readSamples.paidRows(largest);
             if (count > MAX_INPUTS || bytes > settings.targetFileBytes()) {
                 return count > 2 && !deferred ? count - 1 : 0;
             }
@@ -190,7 +202,7 @@ public final class MergePolicy {
                     && endsTier
                     && 2 * totalRows >= 3 * rows
                     && totalRows - count * TINY_ROWS <= quietMillis * QUIET_ROWS_PER_MILLI;
-            if (grows || (settles && !deferred) || tidies) {
+            if (grows || (settles && !deferred) || tidies || paidRows >= totalRows + MERGE_OVERHEAD_ROWS) {
                 due = count;
             }
         }

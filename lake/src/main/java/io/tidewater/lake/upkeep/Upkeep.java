@@ -25,6 +25,10 @@ public final class Upkeep implements AutoCloseable {
         checkpointer.onVersion();
     }
 
+    public ReadSamples readSamples() {
+        return compactor.readSamples();
+    }
+
     public long compactionDebtBytes() {
         return compactor.debtBytes();
     }

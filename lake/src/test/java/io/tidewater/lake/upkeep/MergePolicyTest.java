@@ -9,7 +9,9 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +130,25 @@ class MergePolicyTest {
         assertThat(policy.plan(root, lone, 3, 0, 0)).isEmpty();
         assertThat(policy.plan(root, lone, 3, 0, 3_999)).isEmpty();
         assertThat(policy.plan(root, lone, 3, 0, 4_000)).hasSize(1);
+    }
+
+    @Test
+    void filesAreMergedOnceLookupsHavePaidForIt() {
+        List<FileEntry> files = IntStream.of(500_000, 510_000, 520_000, 12_000_000)
+                .mapToObj(rows -> new FileEntry(Tables.file(0, 1, rows, 0, 1), 0, 1, 1))
+                .toList();
+        List<DataFile> read = files.stream().map(FileEntry::file).toList();
+        MergePolicy policy = new MergePolicy(Tables.settings());
+        Random random = new Random(1);
+        IntUnaryOperator mergedAfter = lookups -> {
+            IntStream.range(0, lookups)
+                    .forEach(_ -> ReadSamples.draw(1, read, random).ifPresent(policy.readSamples()::add));
+            return policy.plan(root, files, 3, 0, 0).stream()
+                    .mapToInt(job -> job.inputs().size())
+                    .sum();
+        };
+
+        assertThat(IntStream.of(5_000, 45_000, 100_000).map(mergedAfter)).containsExactly(0, 3, 4);
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
         CompletableFuture<TableVersion> pinned = catalog.pin(job.tableId(), Deadline.afterMillis(PIN_MILLIS));
         if (pinned.state() == Future.State.SUCCESS
                 && pinned.resultNow().floors().equals(first.open().floors())) {
-            return new Files(pinned.resultNow(), job.key() != null, question);
+            return new Files(job.tableId(), pinned.resultNow(), job.key() != null, question);
         }
         pinned.thenAccept(TableVersion::close);
         return null;
@@ -149,11 +149,13 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
     }
 
     private final class Files implements BaseSnapshot<DataFile> {
+        private final long tableId;
         private final TableVersion version;
         private final boolean isLookup;
         private final @Nullable RollupQuestion question;
 
-        Files(TableVersion version, boolean isLookup, @Nullable RollupQuestion question) {
+        Files(long tableId, TableVersion version, boolean isLookup, @Nullable RollupQuestion question) {
+            this.tableId = tableId;
             this.version = version;
             this.isLookup = isLookup;
             this.question = question;
@@ -174,6 +176,7 @@ public final class ScanSource implements ReadSource<Job, DataFile> {
             List<DataFile> files = version.filesAtHand(parameters.filters(), MAX_FILES);
             if (files != null && isLookup) {
                 hotFiles.noteLookup(files, Deadline.nowMillis());
+                catalog.noteLookup(tableId, files);
             }
             return files;
         }

@@ -82,6 +82,9 @@ public interface Catalog {
         sealNow(tableId);
     }
 
+    /** Tells of the files that a lookup reads, so that those which cost many lookups are merged sooner. It does not block. */
+    default void noteLookup(long tableId, List<DataFile> files) {}
+
     /** Whether this node has found that the store has gone back behind its logs, so that no further row can become durable. */
     default boolean lacksDurableRows(long tableId) {
         return false;
