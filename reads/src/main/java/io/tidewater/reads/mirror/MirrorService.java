@@ -39,9 +39,7 @@ public final class MirrorService implements AutoCloseable {
     public MirrorService(Sources sources) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
-        Routes routes = new Routes(sources.node().nodeId());
-
-        this.mirrors = new Mirrors(sources, new Puller(sources, loop, routes), loaders);
+        this.mirrors = new Mirrors(sources, new Puller(sources, loop), loaders);
         this.errands = new Errands(sources, loop);
         sources.cluster().prepareForQueriesBy(new Handover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));

@@ -49,10 +49,6 @@ final class Puller {
     private Team neighbours = alone;
     private long heardNanos = System.nanoTime();
 
-    Puller(Sources sources, EventExecutor loop, Routes unused) {
-        this(sources, loop);
-    }
-
     Puller(Sources sources, EventExecutor loop) {
         this.sources = sources;
         this.loop = loop;
