@@ -170,12 +170,24 @@ final class Nodes {
         return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
     }
 
-    private String choose(Retry retry) {
+    /** A question goes first to the nodes that serve reads, whose code is compiled and whose connections are open. */
+    private String choose(Retry retry, int failures) {
+        List<String> named = readers;
+        if (named != null && failures == 0 && retry != Retry.IF_REFUSED) {
+            String reader = chooseFrom(named, retry);
+            if (!health.isSuspect(reader)) {
+                return reader;
+            }
+        }
+        return chooseFrom(addresses, retry);
+    }
+
+    private String chooseFrom(List<String> known, Retry retry) {
         if (retry != Retry.IMPATIENTLY) {
-            return answeringFrom(addresses, turn.getAndIncrement());
+            return answeringFrom(known, turn.getAndIncrement());
         }
         int quick = quickTurn.getAndIncrement();
-        return answeringFrom(addresses, quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS);
+        return answeringFrom(known, quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS);
     }
 
     /** A suspect's share goes to the next few, and not to its neighbour alone. */
@@ -212,7 +224,7 @@ final class Nodes {
         }
 
         void attempt() {
-            String address = choose(retry);
+            String address = choose(retry, failures);
             int millis = Math.max(1, deadline.remainingMillis());
             long patienceMillis = retry == Retry.IMPATIENTLY
                     ? Math.min(millis, QUICK_ANSWER_MILLIS * (failures + 1))

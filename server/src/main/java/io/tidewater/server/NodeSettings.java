@@ -44,7 +44,7 @@ final class NodeSettings {
     static final Setting<Integer> DIRECT_NODES = Setting.count(
             "query.direct_nodes",
             24,
-            "In a cluster of up to this many nodes, a query asks each node itself. In a larger one it asks through relays");
+            "A query asks up to this many nodes itself. It asks through relays if it needs more, or if more hold partitions");
 
     static final List<Setting<?>> ALL = List.of(
             ID,

@@ -1,5 +1,6 @@
 package io.tidewater.peers.fanout;
 
+import java.util.stream.Collectors;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
@@ -15,16 +16,26 @@ import java.util.stream.Stream;
  * choice is by rendezvous hashing: a node's coming or going changes few routes, and nodes that disagree only batch less.
  */
 final class Tree {
-    static final Tree DIRECT = new Tree(List.of());
+    static final Tree DIRECT = new Tree(List.of(), Set.of(), 0);
 
     /** Times the square root of the nodes. A relay calls each of its own 100 times a second, and usually has a log too. */
     private static final double RELAYS_PER_ROOT = 2.5;
 
+    /**
+     * The same for the nodes with logs, which nearly all questions are for. They use only the first relays, so that a question is
+     * few messages and the other relays stay idle.
+     */
+    private static final double LOG_RELAYS_PER_ROOT = 1.5;
+
     private final List<String> relays;
+    private final Set<String> logNodes;
+    private final int maxDirectNodes;
     private final Map<String, List<String>> relaysByTarget = new ConcurrentHashMap<>();
 
-    private Tree(List<String> relays) {
+    private Tree(List<String> relays, Set<String> logNodes, int maxDirectNodes) {
         this.relays = relays;
+        this.logNodes = logNodes;
+        this.maxDirectNodes = maxDirectNodes;
     }
 
     /**
@@ -58,7 +69,18 @@ final class Tree {
                         .sorted(byWeightFor(""))
                         .limit(Math.round(RELAYS_PER_ROOT * Math.sqrt(size)))
                         .toList();
-        return chosen.equals(relays) ? this : new Tree(chosen);
+        Set<String> withLogs = members.stream()
+                .filter(member -> member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
+                .map(Member::id)
+                .collect(Collectors.toSet());
+        return chosen.equals(relays) && withLogs.equals(logNodes) && maxDirectNodes == this.maxDirectNodes
+                ? this
+                : new Tree(chosen, withLogs, maxDirectNodes);
+    }
+
+    /** Whether a question for so many nodes does without relays. While few hold logs, relays would only add two hops to it. */
+    boolean isDirectFor(int nodeCount) {
+        return equals(DIRECT) || Math.max(nodeCount, logNodes.size()) <= maxDirectNodes;
     }
 
     boolean isRelay(String node) {
@@ -71,8 +93,16 @@ final class Tree {
                 target,
                 _ -> relays.stream()
                         .sorted(Comparator.comparing((String relay) -> !relay.equals(target))
+                                .thenComparing(relay -> relays.indexOf(relay) >= usualRelayCount(target))
                                 .thenComparing(byWeightFor(target)))
                         .toList());
+    }
+
+    private long usualRelayCount(String target) {
+        // A relay with a log of its own has little time for others.
+        return logNodes.contains(target) && !logNodes.contains(relays.getFirst())
+                ? Math.round(LOG_RELAYS_PER_ROOT * Math.sqrt(logNodes.size()))
+                : relays.size();
     }
 
     private static Comparator<String> byWeightFor(String target) {

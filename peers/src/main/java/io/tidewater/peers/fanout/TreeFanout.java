@@ -67,7 +67,7 @@ public final class TreeFanout implements Fanout {
 
     @Override
     public boolean isDirect() {
-        return tree.equals(Tree.DIRECT);
+        return tree.isDirectFor(1);
     }
 
     @Override
@@ -134,12 +134,13 @@ public final class TreeFanout implements Fanout {
 
         void send(Map<String, P> parts, Map<String, CompletableFuture<R>> answers) {
             Map<Link, List<Link.Outgoing>> bundles = new HashMap<>();
+            boolean direct = tree.isDirectFor(parts.size());
             parts.forEach((node, part) -> {
                 if (!node.equals(self)) {
                     Call call = new Call(question, node, Payloads.encode(method.part(), part));
                     CompletableFuture<R> answer = new CompletableFuture<>();
                     answers.put(node, answer);
-                    Link relay = relayFor(node);
+                    Link relay = direct ? null : relayFor(node);
                     Link link = relay == null ? links.to(node, method.lane()) : relay;
                     Link.Outgoing outgoing = outgoing(call, relay == null ? MAX_ATTEMPTS : 1, answer);
                     // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages.

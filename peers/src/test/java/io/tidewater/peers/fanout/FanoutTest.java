@@ -193,6 +193,31 @@ class FanoutTest {
         assertThat(tree.among(members, Set.of(), 45).relaysFor(ASKER)).isEmpty();
     }
 
+    @Test
+    void relaysFollowTheNodesWithLogsAndNotAllMembers() {
+        Tree few = treeOf(24, 276);
+        assertThat(few.isDirectFor(24)).isTrue();
+        assertThat(few.isDirectFor(25)).isFalse();
+
+        Tree many = treeOf(64, 236);
+        assertThat(many.isDirectFor(1)).isFalse();
+        assertThat(idsOf(64).stream().map(id -> many.relaysFor(id).getFirst()).distinct())
+                .hasSizeBetween(10, 12);
+        assertThat(many.relaysFor("n0")).hasSize(43);
+        assertThat(IntStream.range(0, 236)
+                        .mapToObj(index -> many.relaysFor("q" + index).getFirst())
+                        .distinct())
+                .hasSize(43);
+    }
+
+    private static Tree treeOf(int withLogs, int without) {
+        List<Member> members = new ArrayList<>(membersOf(idsOf(withLogs), _ -> Member.State.UP));
+        for (int index = 0; index < without; index++) {
+            members.add(new Member("q" + index, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true));
+        }
+        return Tree.DIRECT.among(members, Set.of(), 24);
+    }
+
     private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
         Map<String, String> parts = new HashMap<>();
         IDS.forEach(id -> parts.put(id, partOf.apply(id)));

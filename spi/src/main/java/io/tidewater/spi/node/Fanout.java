@@ -18,7 +18,7 @@ public interface Fanout {
 
     <C, P, R> void serve(GroupMethod<C, P, R> method, Handler<C, P, R> handler);
 
-    /** Whether the cluster is small enough to do without relays. */
+    /** Whether so few nodes hold logs that reads do without relays. */
     boolean isDirect();
 
     /** Every query waits for such a node, so long work is better done on another. */
