@@ -14,6 +14,9 @@ final class Monitor {
     private static final long POLL_PERIOD_NANOS = Timeline.SECOND_NANOS / 4;
     private static final long PROGRESS_PERIOD_NANOS = 5 * Timeline.SECOND_NANOS;
 
+    /** Each sample wakes every node, for each generator. A larger cluster is sampled only for the progress lines. */
+    private static final int MAX_NODES_SAMPLED_EACH_SECOND = 24;
+
     private final Scoreboard board;
     private final ServerUsage usage;
 
@@ -39,7 +42,9 @@ final class Monitor {
     void watchUsage() throws InterruptedException {
         for (long due = board.startNanos; due < board.endNanos; due = Timeline.now() + Timeline.SECOND_NANOS) {
             Timeline.sleepUntil(due);
-            usage.sample();
+            if (usage.nodeCount() <= MAX_NODES_SAMPLED_EACH_SECOND) {
+                usage.sample();
+            }
         }
     }
 

@@ -39,6 +39,10 @@ public final class ServerUsage {
         current = nodes.size() == lastCpuNanos.size();
     }
 
+    synchronized int nodeCount() {
+        return lastCpuNanos.size();
+    }
+
     public double cpuSeconds() {
         return cpuNanos / 1e9;
     }

@@ -46,6 +46,10 @@ final class FakeCluster implements AutoCloseable {
     volatile CompletableFuture<?> answering = CompletableFuture.completedFuture(null);
 
     final Set<Integer> readers = ConcurrentHashMap.newKeySet();
+    /** The nodes before this one are not named for reads. */
+    volatile int firstReader;
+
+    final Set<Integer> waitedAt = ConcurrentHashMap.newKeySet();
     volatile int cutOff = -1;
     final AtomicInteger readsWhileCutOff = new AtomicInteger();
     volatile boolean firstNodeHearsNoNews;
@@ -133,9 +137,13 @@ final class FakeCluster implements AutoCloseable {
             QueryPage page = queries.apply(request);
             return answering.thenApply(_ -> page);
         });
-        serve(dispatcher, ClientProtocol.NODES, _ -> addresses.toArray(String[]::new));
+        serve(
+                dispatcher,
+                ClientProtocol.NODES,
+                _ -> addresses.subList(firstReader, addresses.size()).toArray(String[]::new));
         serve(dispatcher, ClientProtocol.NEXT_PAGE, request -> pages.apply(request));
         dispatcher.serve(ClientProtocol.WAIT, (request, _) -> {
+            waitedAt.add(node);
             if (request.stage().equals("durable")) {
                 return durable;
             }

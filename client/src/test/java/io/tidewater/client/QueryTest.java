@@ -16,6 +16,7 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.wire.Empty;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Iterator;
@@ -168,6 +169,27 @@ class QueryTest {
         for (int query = 0; query < 6; query++) {
             assertThat(client.query("SELECT 1").toList()).hasSize(1);
         }
+    }
+
+    @Test
+    void waitsGoToTheNodesThatAreNamedForReads() {
+        cluster.firstReader = 2;
+        cluster.durable.complete(Empty.VALUE);
+        cluster.queries = _ -> page(0, 0);
+        while (!cluster.readers.contains(2)) {
+            client.query("SELECT 1").close();
+        }
+
+        for (int wait = 0; wait < 6; wait++) {
+            client.whenReached("durable", List.of(Token.of(List.of())), Duration.ofSeconds(30))
+                    .join();
+        }
+        assertThat(cluster.waitedAt).containsExactly(2);
+
+        cluster.kill(2);
+        client.whenReached("durable", List.of(Token.of(List.of())), Duration.ofSeconds(30))
+                .join();
+        assertThat(cluster.waitedAt).contains(0);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class KnownTable {
     private final NavigableMap<Long, KnownVersion> remembered = new TreeMap<>();
 
     private long replacedCount;
+    private CompletableFuture<Void> nextPin = CompletableFuture.completedFuture(null);
 
     @Nullable
     KnownVersion newest() {
@@ -125,7 +126,16 @@ final class KnownTable {
         return waiter.completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
+    /** What depends on it runs under this table's lock. */
+    synchronized CompletableFuture<Void> whenPinned() {
+        if (nextPin.isDone()) {
+            nextPin = new CompletableFuture<>();
+        }
+        return nextPin;
+    }
+
     synchronized @Nullable PinnedVersion pin(Planners planners) {
+        nextPin.complete(null);
         KnownVersion known = newest;
         if (known == null) {
             return null;

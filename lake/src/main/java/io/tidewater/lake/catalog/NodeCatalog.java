@@ -241,6 +241,11 @@ public final class NodeCatalog {
         return table(tableId).whenNews(version, goneBack, timeoutMillis);
     }
 
+    /** Completes at the table's next pin. */
+    CompletableFuture<Void> whenPinned(long tableId) {
+        return table(tableId).whenPinned();
+    }
+
     private KnownTable table(long tableId) {
         return tables.computeIfAbsent(tableId, _ -> new KnownTable());
     }

@@ -27,6 +27,11 @@ public final class VersionTracker implements AutoCloseable {
     private static final long HOLD_MILLIS = 5_000;
     private static final long SLACK_MILLIS = 2_000;
 
+    /** A spare node asks this seldom, until it reads the table. Its parent can still build on a version of this age. */
+    private static final long REST_MILLIS = 4_000;
+
+    private static final long ALERT_MILLIS = 15_000;
+
     record Watch(long tableId, long incarnation, @Nullable CommitId known, boolean goneBack) {
         long knownVersion() {
             return known == null ? 0 : known.version();
@@ -39,8 +44,14 @@ public final class VersionTracker implements AutoCloseable {
                     302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class)
             .withDetours();
 
-    /** Whom to ask. {@code changed} completes when that is out of date. */
-    private record Sources(String parent, String committer, List<String> others, CompletableFuture<Void> changed) {}
+    /**
+     * Whom to ask.
+     *
+     * @param isSpare whether this node of a large cluster has no duty for the table, and no child
+     * @param changed completes when the parent or the committer is out of date
+     */
+    record Sources(
+            String parent, String committer, List<String> others, boolean isSpare, CompletableFuture<Void> changed) {}
 
     private final long tableId;
     private final NodeContext node;
@@ -51,6 +62,10 @@ public final class VersionTracker implements AutoCloseable {
     private final Task task;
     private volatile Sources sources;
     private volatile boolean recalled;
+
+    // Owned by the task.
+    private @Nullable CompletableFuture<Void> nextPin;
+    private Deadline alertUntil = Deadline.afterMillis(0);
 
     public VersionTracker(long tableId, NodeContext node, NodeCatalog catalog, ClusterState state, Threads threads) {
         this.tableId = tableId;
@@ -96,14 +111,17 @@ public final class VersionTracker implements AutoCloseable {
         Sources old = sources;
         Sources next = sources(state, tableId, node.nodeId());
         boolean same = old.parent().equals(next.parent()) && old.committer().equals(next.committer());
-        sources = same ? new Sources(old.parent(), old.committer(), next.others(), old.changed()) : next;
+        sources =
+                same ? new Sources(old.parent(), old.committer(), next.others(), next.isSpare(), old.changed()) : next;
         if (!same) {
             old.changed().complete(null);
+        }
+        if (!same || (old.isSpare() && !old.equals(sources))) {
             task.wake();
         }
     }
 
-    private static Sources sources(ClusterState state, long tableId, String self) {
+    static Sources sources(ClusterState state, long tableId, String self) {
         String committer = state.table(tableId).committer();
         List<String> others = state.members().values().stream()
                 .filter(member ->
@@ -111,8 +129,17 @@ public final class VersionTracker implements AutoCloseable {
                 .map(Member::id)
                 .sorted()
                 .toList();
-        int parent = others.indexOf(self) / FAN_OUT - 1;
-        return new Sources(parent < 0 ? committer : others.get(parent), committer, others, new CompletableFuture<>());
+        int place = others.indexOf(self);
+        int parent = place / FAN_OUT - 1;
+        List<String> readers = state.reads().readers();
+        boolean isSpare = !readers.isEmpty()
+                && place >= 0
+                && (place + 1) * FAN_OUT >= others.size()
+                && !readers.contains(self)
+                && state.table(tableId).assignments().stream()
+                        .noneMatch(assignment -> assignment.replicas().contains(self));
+        return new Sources(
+                parent < 0 ? committer : others.get(parent), committer, others, isSpare, new CompletableFuture<>());
     }
 
     private long step() {
@@ -147,10 +174,19 @@ public final class VersionTracker implements AutoCloseable {
         boolean viaParent = knowsOne && !from.parent().equals(from.committer());
         if ((viaParent && ask(from.parent(), from, HOLD_MILLIS + SLACK_MILLIS))
                 || ask(from.committer(), from, HOLD_MILLIS + SLACK_MILLIS)) {
-            return 0;
+            return from.isSpare() && !isBeingRead() ? REST_MILLIS : 0;
         }
         catalog.refresh(tableId, Deadline.afterMillis(SLACK_MILLIS));
         return 500;
+    }
+
+    private boolean isBeingRead() {
+        if (nextPin == null || nextPin.isDone()) {
+            alertUntil = Deadline.afterMillis(nextPin == null ? 0 : ALERT_MILLIS);
+            nextPin = catalog.whenPinned(tableId);
+            nextPin.thenRun(task::wake);
+        }
+        return !alertUntil.hasPassed();
     }
 
     /** Returns whether the node answered, or need no longer be asked. */

@@ -2,6 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.KnownVersion;
@@ -11,6 +12,7 @@ import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.task.Task;
@@ -279,7 +281,8 @@ final class Compactor implements AutoCloseable {
     }
 
     /**
-     * The least busy query node. Among those, one that is no relay and is likely to have the most of the input cached.
+     * The least busy query node. Among those, one that no write or short read waits for, and that is likely to have the most of the
+     * input cached. A large cluster gives its small merges to the same few nodes, so that reads of recent files ask few.
      */
     private Optional<String> chooseWorker(MergePolicy.Job job) {
         Map<String, Long> load = running.stream()
@@ -288,7 +291,9 @@ final class Compactor implements AutoCloseable {
         Map<String, Long> cachedBytes = job.inputs().stream()
                 .map(FileEntry::file)
                 .collect(Collectors.groupingBy(DataFile::writer, Collectors.summingLong(DataFile::sizeBytes)));
-        List<Member> members = duty.cluster().state().members().values().stream()
+        ClusterState state = duty.cluster().state();
+        boolean hasSpareNodes = !state.reads().readers().isEmpty();
+        List<Member> members = state.members().values().stream()
                 .filter(member -> member.state() == Member.State.UP)
                 .toList();
         boolean anyQueryNode =
@@ -302,10 +307,19 @@ final class Compactor implements AutoCloseable {
                 .min(Comparator.<String, Boolean>comparing(
                                 id -> sparesSelf && id.equals(duty.node().nodeId()))
                         .thenComparingLong(id -> load.getOrDefault(id, 0L))
+                        .thenComparing(id -> hasSpareNodes && isWaitedFor(id, state))
                         .thenComparing(duty.node().peers().fanout()::isRelay)
                         .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
-                        .thenComparingInt(
-                                id -> Objects.hash(id, job.inputs().getFirst().key())));
+                        .thenComparing(Rendezvous.orderFor(
+                                hasSpareNodes && !MergeWorker.isLarge(job)
+                                        ? Long.toString(duty.tableId())
+                                        : job.inputs().getFirst().key())));
+    }
+
+    private static boolean isWaitedFor(String node, ClusterState state) {
+        return state.reads().readers().contains(node)
+                || state.reads().hubs().contains(node)
+                || Objects.requireNonNull(state.members().get(node)).roles().contains(Member.Role.INGEST);
     }
 
     /** A merge that is {@code alone} holds up no other while its result waits for a commit. */

@@ -1,6 +1,5 @@
 package io.tidewater.peers.fanout;
 
-import java.util.stream.Collectors;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +40,9 @@ final class Tree {
 
     /**
      * This tree if its relays are still the right ones. Query nodes without a log relay if there are enough of them, since
-     * relaying takes much of a small node. Committers are spared if they can be, and voters always.
+     * relaying takes much of a small node. The {@code busy} ones are spared if they can be, and voters always.
      */
-    Tree among(Collection<Member> members, Set<String> committers, int maxDirectNodes) {
+    Tree among(Collection<Member> members, Set<String> busy, int maxDirectNodes) {
         int size = (int) members.stream()
                 .filter(member -> member.state() != Member.State.GONE)
                 .count();
@@ -56,9 +56,8 @@ final class Tree {
         List<Member> spare = able.stream()
                 .filter(member -> !member.roles().contains(Member.Role.INGEST))
                 .toList();
-        List<Member> idle = spare.stream()
-                .filter(member -> !committers.contains(member.id()))
-                .toList();
+        List<Member> idle =
+                spare.stream().filter(member -> !busy.contains(member.id())).toList();
         List<String> chosen =
                 Stream.of(idle, spare)
                         .filter(some -> some.size() >= Math.sqrt(size) / 2)
@@ -70,7 +69,8 @@ final class Tree {
                         .limit(Math.round(RELAYS_PER_ROOT * Math.sqrt(size)))
                         .toList();
         Set<String> withLogs = members.stream()
-                .filter(member -> member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
                 .map(Member::id)
                 .collect(Collectors.toSet());
         return chosen.equals(relays) && withLogs.equals(logNodes) && maxDirectNodes == this.maxDirectNodes

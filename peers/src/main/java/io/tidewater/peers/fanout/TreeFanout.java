@@ -6,7 +6,6 @@ import io.tidewater.peers.fanout.FanoutProtocol.Answer;
 import io.tidewater.peers.fanout.FanoutProtocol.Call;
 import io.tidewater.peers.fanout.FanoutProtocol.Question;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Calls;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.Fanout;
@@ -14,13 +13,13 @@ import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.node.LateNodes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.DoubleSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks directly in a small cluster, and through the relays of a {@link Tree} in a large one. */
@@ -60,9 +59,10 @@ public final class TreeFanout implements Fanout {
 
     /** With more than {@code maxDirectNodes} members, it asks through relays from now on. */
     public void arrange(ClusterState state, int maxDirectNodes) {
-        Set<String> committers =
-                state.tables().values().stream().map(TablePlacement::committer).collect(Collectors.toSet());
-        tree = tree.among(state.members().values(), committers, maxDirectNodes);
+        Set<String> busy = new HashSet<>(state.reads().readers());
+        busy.addAll(state.reads().hubs());
+        state.tables().values().forEach(table -> busy.add(table.committer()));
+        tree = tree.among(state.members().values(), busy, maxDirectNodes);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidewater.server.observe;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.task.Background;
@@ -33,16 +34,20 @@ public final class AnswerTimes {
     private static final long MEAN_GAP_MILLIS = 200;
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    /** A peer whose last answers all took less is asked only once in {@link #PROMPT_GAP_NANOS}. */
+    /** A peer whose last answers all took less is asked only once in {@link #PROMPT_GAP_MILLIS}. */
     private static final int PROMPT_MICROS = 8_000;
 
-    private static final long PROMPT_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PROMPT_GAP_MILLIS = 1_000;
 
     private final NodeContext node;
     private final Cluster cluster;
     private final Consumer<Map<String, Integer>> report;
     /** By run. Owned by the task. */
     private final Map<Long, Peer> peers = new HashMap<>();
+
+    // Owned by the task.
+    private long stateVersion = -1;
+    private List<Member> next = List.of();
 
     private volatile int slowestMicros;
 
@@ -66,8 +71,13 @@ public final class AnswerTimes {
     }
 
     private long step() {
-        List<Member> next = nextMembers();
-        peers.keySet().retainAll(next.stream().map(Member::runId).toList());
+        ClusterState state = cluster.state();
+        if (state.version() != stateVersion) {
+            stateVersion = state.version();
+            next = nextMembers(state);
+            peers.keySet().retainAll(next.stream().map(Member::runId).toList());
+        }
+        boolean allPrompt = true;
         Map<String, Integer> micros = new HashMap<>();
         for (Member member : next) {
             Peer peer = peers.computeIfAbsent(member.runId(), _ -> new Peer());
@@ -77,7 +87,8 @@ public final class AnswerTimes {
             }
             long now = System.nanoTime();
             boolean prompt = sorted.length == SAMPLES && sorted[SAMPLES - 1] < PROMPT_MICROS;
-            if (!prompt || now - peer.askedNanos >= PROMPT_GAP_NANOS) {
+            allPrompt &= prompt;
+            if (!prompt || now - peer.askedNanos >= TimeUnit.MILLISECONDS.toNanos(PROMPT_GAP_MILLIS)) {
                 peer.askedNanos = now;
                 node.peers()
                         .call(member.id(), ECHO, Empty.VALUE, TIMEOUT_MILLIS)
@@ -88,11 +99,12 @@ public final class AnswerTimes {
         slowestMicros = micros.values().stream().reduce(0, Math::max);
         report.accept(micros);
         // A fixed gap could keep step with a CPU quota's period, and always find the peer awake.
-        return ThreadLocalRandom.current().nextLong(MEAN_GAP_MILLIS / 2, MEAN_GAP_MILLIS * 3 / 2);
+        return (allPrompt && !next.isEmpty() ? PROMPT_GAP_MILLIS - MEAN_GAP_MILLIS / 2 : 0)
+                + ThreadLocalRandom.current().nextLong(MEAN_GAP_MILLIS / 2, MEAN_GAP_MILLIS * 3 / 2);
     }
 
-    private List<Member> nextMembers() {
-        return cluster.state().members().values().stream()
+    private List<Member> nextMembers(ClusterState state) {
+        return state.members().values().stream()
                 .filter(member -> member.state().isRunning() && !member.id().equals(node.nodeId()))
                 .sorted(Comparator.comparing((Member member) -> member.id().compareTo(node.nodeId()) < 0)
                         .thenComparing(Member::id))

@@ -66,11 +66,13 @@ public final class NodeReports {
 
     private static Report report(NodeContext node, List<String> names) {
         Map<String, Double> values = new HashMap<>();
-        node.metrics().all().forEach((name, metric) -> {
-            if (names.isEmpty() || names.contains(name)) {
+        Map<String, Metrics.Metric> all = node.metrics().all();
+        for (String name : names.isEmpty() ? all.keySet() : names) {
+            Metrics.Metric metric = all.get(name);
+            if (metric != null) {
                 values.put(name, metric.value().getAsDouble());
             }
-        });
+        }
         return new Report(values, node.background().failing());
     }
 

@@ -1,0 +1,46 @@
+package io.tidewater.lake.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
+import io.tidewater.spi.cluster.TablePlacement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class VersionTrackerTest {
+    private static final List<String> IDS =
+            IntStream.range(10, 60).mapToObj(node -> "n" + node).toList();
+
+    @Test
+    void onlyNodesThatNobodyWaitsForAreSpare() {
+        ClusterState state = stateWith(new ReadPlacement(List.of("n40"), List.of(), List.of()));
+
+        assertThat(IDS.stream().map(id -> VersionTracker.sources(state, 1, id).parent()))
+                .containsOnly("n59", "n10", "n11", "n12");
+        assertThat(IDS)
+                .filteredOn(id -> !VersionTracker.sources(state, 1, id).isSpare())
+                .containsExactly("n10", "n11", "n12", "n30", "n31", "n40", "n59");
+        assertThat(IDS)
+                .noneMatch(id -> VersionTracker.sources(stateWith(ReadPlacement.NONE), 1, id)
+                        .isSpare());
+    }
+
+    private static ClusterState stateWith(ReadPlacement reads) {
+        List<String> replicas = List.of("n30", "n31");
+        TablePlacement table = new TablePlacement(
+                Tables.readings(1), List.of(new Assignment(1, "n30", 1, replicas, replicas)), "n59", 1);
+        Map<String, Member> members = IDS.stream()
+                .collect(Collectors.toMap(
+                        id -> id,
+                        id -> new Member(id, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true)));
+        return new ClusterState(1, 1, members, Map.of(1L, table), ClusterState.UNKNOWN.history(), reads);
+    }
+}
