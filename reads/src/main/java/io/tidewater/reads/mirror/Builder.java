@@ -4,7 +4,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import java.util.List;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * node work, and the others wait to copy that. The mirrors' thread owns it.
  *
  * <pre>
- * by a scan: follow from a cut --> weigh what comes --> load the rows up to that cut, and add what has come --> serve
+ * by a scan: get a plan --> follow from its cut --> weigh what comes --> load the rows up to that cut, and add what has come --> serve
  * </pre>
  */
 final class Builder implements Holding {
@@ -31,9 +30,6 @@ final class Builder implements Holding {
     private static final long TRIAL_MILLIS = 300;
 
     private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
-    private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
@@ -46,7 +42,8 @@ final class Builder implements Holding {
             LongSupplier maxBytes,
             BooleanSupplier hasRoom,
             LongAdder copies,
-            LongAdder scans) {}
+            LoadPlanner planner,
+            Loads loads) {}
 
     private final Tools tools;
     private final Sources sources;
@@ -54,7 +51,7 @@ final class Builder implements Holding {
     private final MirrorProtocol.Pull wanted;
     private final long roomBytes;
     private final CompletableFuture<Optional<Mirror>> built = new CompletableFuture<>();
-    private volatile long loadedBytes;
+    private @Nullable LoadExchange exchange;
     private long expectedBytes;
     private @Nullable Holding stage;
 
@@ -105,20 +102,31 @@ final class Builder implements Holding {
         return expectedBytes;
     }
 
+    boolean isLoading() {
+        return exchange != null;
+    }
+
     void tick() {
         if (stage instanceof Mirror mirror) {
             mirror.tick(Subject.ALWAYS);
+            TidewaterException failure = mirror.failure();
+            if (failure != null) {
+                end(failure);
+            }
         }
     }
 
     @Override
     public long sizeBytes() {
-        return loadedBytes + (stage == null ? 0 : stage.sizeBytes());
+        return (exchange == null ? 0 : exchange.sizeBytes()) + (stage == null ? 0 : stage.sizeBytes());
     }
 
     @Override
     public void end(TidewaterException reason) {
         built.completeExceptionally(reason);
+        if (exchange != null) {
+            exchange.loaded.completeExceptionally(reason);
+        }
         if (stage != null) {
             stage.end(reason);
         }
@@ -133,18 +141,15 @@ final class Builder implements Holding {
     }
 
     private void scan() {
-        Loader loader = new Loader(sources);
-        loader.chooseCut(wanted.topic().subject)
-                .thenComposeAsync(cut -> scanAt(cut, loader), loop)
-                .exceptionallyAsync(this::fail, loop);
+        tools.planner().planFor(wanted).thenComposeAsync(this::scan, loop).exceptionallyAsync(this::fail, loop);
     }
 
-    private CompletableFuture<Void> scanAt(Cut cut, Loader loader) {
+    private CompletableFuture<Void> scan(LoadProtocol.Plan plan) {
+        Cut cut = plan.cut();
         if (cut.schemaVersion() != wanted.topic().subject.schemaVersion() || built.isDone()) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
-        long since = wanted.topic().subject.earlier(wanted.since(), SLACK_MICROS);
-        Mirror mirror = follow(cut.positions(), since);
+        Mirror mirror = follow(cut.positions(), plan.since());
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
                 () -> mirror.find(new WaitingReads.Read(
@@ -153,23 +158,13 @@ final class Builder implements Holding {
                         System.nanoTime() + WEIGHING_NANOS)),
                 TRIAL_MILLIS,
                 TimeUnit.MILLISECONDS);
-        return weighed.thenRun(() -> requireRoom(mirror))
-                .thenApplyAsync(_ -> load(loader, cut, since, mirror), tools.loaders())
+        CompletableFuture<Void> judged =
+                weighed.thenRun(() -> requireRoom(mirror)).exceptionally(this::fail);
+        exchange = tools.loads()
+                .join(plan, wanted.topic(), MAX_READ_BUDGETS * tools.maxBytes().getAsLong(), judged);
+        return exchange.loaded
+                .thenApplyAsync(mirror::addEarly, tools.loaders())
                 .thenAcceptAsync(rows -> built.complete(Optional.of(mirror.serve(rows))), loop);
-    }
-
-    private RowsByKey load(Loader loader, Cut cut, long since, Mirror mirror) {
-        tools.scans().increment();
-        RowsByKey rows = loader.load(wanted.topic().layout, cut, since, (readBytes, keptBytes) -> {
-            loadedBytes = keptBytes;
-            TidewaterException failure = mirror.failure();
-            if (failure != null
-                    || readBytes > MAX_READ_BUDGETS * tools.maxBytes().getAsLong()) {
-                throw failure == null ? Mirrors.tooLarge() : failure;
-            }
-        });
-        mirror.addEarly(rows);
-        return rows;
     }
 
     /** Spares a scan that could only fail. */

@@ -4,6 +4,7 @@ import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -11,82 +12,68 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.reads.rows.Extractor;
 import io.tidewater.reads.rows.RowLayout;
-import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.run.Pruning;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a new mirror's rows up to the cut from which it follows, by the general path. Its calls block. */
+/** Reads one owner's share of a scan that loads mirrors, by the general path. Its calls block. */
 final class Loader {
-    private static final long CUT_MILLIS = 5_000;
     private static final long LOAD_MILLIS = 120_000;
 
     private final Sources sources;
+    private final Subject subject;
+    private final List<LoadProtocol.Share> shares;
+    private final Cut cut;
+    private final long since;
+    private final long maxReadBytes;
+    private long readBytes;
 
-    Loader(Sources sources) {
+    Loader(Sources sources, Subject subject, LoadProtocol.Plan plan, long maxReadBytes) {
         this.sources = sources;
+        this.subject = subject;
+        this.maxReadBytes = maxReadBytes;
+        shares = plan.shares();
+        cut = plan.cut();
+        since = plan.since();
     }
 
-    CompletableFuture<Cut> chooseCut(Subject subject) {
-        return sources.readers()
-                .cuts()
-                .get()
-                .choose(subject.tableId(), List.of(), List.of(), false, Deadline.afterMillis(CUT_MILLIS))
-                .thenApply(Cuts.Chosen::cut);
-    }
-
-    /** Rows of other shards and earlier times are left out. */
-    RowsByKey load(RowLayout layout, Cut cut, long since, Progress progress) {
-        RowsByKey rows = new RowsByKey(layout);
-        Subject subject = layout.subject();
+    /** Gives entries, which are valid only during the call. Rows of earlier times are left out. */
+    void scan(Consumer<Bytes> out) {
+        Subject whole = subject.inShard(0, 1);
         // The first scan may or may not give rows without a time, so they are left to the second.
-        RowLayout timed = new RowLayout(subject.keepingTimeless(false));
-        long readBytes = add(open(subject, cut, since), timed, since, rows, progress);
+        extract(open(), whole.keepingTimeless(false), out);
         if (subject.keepsTimeless() && since != Subject.ALWAYS) {
-            add(
-                    openTimeless(subject, cut),
-                    layout,
-                    since,
-                    rows,
-                    (read, kept) -> progress.check(readBytes + read, kept));
+            extract(openTimeless(), whole, out);
         }
-        return rows;
     }
 
-    /** Closes the stream, and returns its bytes. */
-    private static long add(BatchStream batches, RowLayout layout, long since, RowsByKey rows, Progress progress) {
-        long readBytes = 0;
+    private void extract(BatchStream batches, Subject as, Consumer<Bytes> out) {
         try (batches) {
-            Extractor extractor = new Extractor(layout);
+            Extractor extractor = new Extractor(new RowLayout(as));
             Bytes entries = new Bytes();
             for (ColumnBatch batch = batches.next(); batch != null; batch = batches.next()) {
+                readBytes += batch.sizeBytes();
+                if (readBytes > maxReadBytes) {
+                    throw Mirrors.tooLarge();
+                }
                 entries.at = 0;
                 extractor.addMade(batch, since, entries);
-                rows.add(entries.array, entries.at, RowsByKey.PARTS);
-                readBytes += batch.sizeBytes();
-                progress.check(readBytes, rows.sizeBytes());
+                out.accept(entries);
             }
         }
-        return readBytes;
     }
 
-    /** Throws to stop the load. */
-    interface Progress {
-        void check(long readBytes, long keptBytes);
-    }
-
-    private BatchStream open(Subject subject, Cut cut, long since) {
+    private BatchStream open() {
         Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
         List<ColumnFilter> filters = since == Subject.ALWAYS
                 ? List.of()
@@ -95,7 +82,7 @@ final class Loader {
         if (subject.viewId() == 0) {
             return sources.readers()
                     .scans()
-                    .scan(new ScanRequest(cut, null, subject.columns(), filters, ownShard(subject)), deadline);
+                    .scan(new ScanRequest(cut, ownRanges(), subject.columns(), filters, wantedShards()), deadline);
         }
         TableDefinition table =
                 sources.cluster().state().table(subject.tableId()).definition();
@@ -111,28 +98,42 @@ final class Loader {
                         deadline);
     }
 
-    private BatchStream openTimeless(Subject subject, Cut cut) {
+    private BatchStream openTimeless() {
         Column time = subject.columns().get(subject.timeIndex());
         String sql = "SELECT * FROM scanned WHERE %s IS NULL".formatted(Identifiers.quote(time.name()));
         ScanRequest request = new ScanRequest(
                 cut,
-                null,
+                ownRanges(),
                 subject.columns(),
                 List.of(ColumnFilter.ofNulls(time.fieldId())),
                 new ScanRequest.Fragment("scanned", Statement.of(sql), null, true));
         return sources.readers().scans().scan(request, Deadline.afterMillis(LOAD_MILLIS));
     }
 
-    /** Leaves other shards' rows where they are, if SQL can tell them. */
-    private static ScanRequest.@Nullable Fragment ownShard(Subject subject) {
-        if (subject.shardCount() == 1) {
+    /** Null if it has all partitions. */
+    private @Nullable PositionRanges ownRanges() {
+        LoadProtocol.Share own = shares.stream()
+                .filter(share -> share.shard() == subject.shard())
+                .findFirst()
+                .orElseThrow();
+        return shares.size() == 1
+                ? null
+                : PositionRanges.upTo(cut.positions()).onlyPartitions(PullProtocol.setOf(own.partitions())::get);
+    }
+
+    /** If most rows are of shards that have not joined, this leaves them where they are, as far as SQL can tell them. */
+    private ScanRequest.@Nullable Fragment wantedShards() {
+        if (2 * shares.size() > subject.shardCount()) {
             return null;
         }
         Column key = subject.columns().get(subject.keyIndex());
         if (!key.type().equals(ColumnType.BIGINT) && !key.type().equals(ColumnType.INTEGER)) {
             return null;
         }
-        String sql = "SELECT * FROM scanned WHERE " + subject.shardCondition(Identifiers.quote(key.name()));
+        String sql = "SELECT * FROM scanned WHERE "
+                + subject.shardCondition(
+                        Identifiers.quote(key.name()),
+                        shares.stream().map(LoadProtocol.Share::shard).toList());
         return new ScanRequest.Fragment("scanned", Statement.of(sql), null, true);
     }
 }

@@ -136,10 +136,11 @@ final class Mirror implements Holding {
     }
 
     /** For the loader's thread, so that little is left for {@link #serve}. */
-    void addEarly(RowsByKey base) {
+    RowsByKey addEarly(RowsByKey base) {
         for (byte[] entries = early.poll(); entries != null; entries = early.poll()) {
             base.add(entries, entries.length, RowsByKey.PARTS);
         }
+        return base;
     }
 
     /** Takes the rows up to the positions from which it follows. */

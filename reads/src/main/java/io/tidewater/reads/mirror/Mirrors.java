@@ -90,7 +90,11 @@ final class Mirrors {
                 this::maxBytes,
                 this::hasRoom,
                 sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
-                sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
+                new LoadPlanner(sources, loop),
+                new Loads(sources, loop, loaders));
+        sources.node()
+                .peers()
+                .serve(LoadProtocol.INVITE, (pull, _) -> CompletableFuture.completedFuture(joinScan(pull)));
         sources.node().metrics().gauge("mirror_bytes", "Memory in this node's mirrors", () -> usedBytes);
         sources.node().metrics().gauge("mirrors", "Mirrors that answer reads on this node", () -> servingCount);
     }
@@ -174,6 +178,26 @@ final class Mirrors {
     int restMillis(Topic topic) {
         Slot slot = slots.get(topic);
         return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());
+    }
+
+    /** Another shard's reads have paid for a scan. Returns whether this one is being built too. */
+    private boolean joinScan(MirrorProtocol.Pull pull) {
+        if (slots.size() >= MAX_SUBJECTS) {
+            return false;
+        }
+        Slot slot = slots.computeIfAbsent(pull.topic(), _ -> new Slot());
+        keepTicking();
+        long now = Threads.nowMillis();
+        Mirror mirror = serving(pull.topic());
+        boolean lacksRows = mirror == null || mirror.since() > pull.since();
+        if (lacksRows
+                && slot.building == null
+                && slot.demand.restMillis(now) == 0
+                && (mirror != null || servingCount < MAX_MIRRORS)) {
+            slot.demand.miss(pull.since());
+            build(pull.topic(), slot, slot.demand.beginAttempt(now));
+        }
+        return slot.building != null && !slot.building.isLoading();
     }
 
     private void keepTicking() {

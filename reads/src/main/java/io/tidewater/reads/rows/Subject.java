@@ -6,6 +6,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +70,10 @@ public record Subject(
         return keyIndex >= 0 && Values.isIntegral(columns.get(keyIndex).type());
     }
 
-    /** The same test as {@link #shardOf} in SQL, for a key that is an INTEGER or a BIGINT. */
-    public String shardCondition(String keySql) {
-        return "(%s %% %d + %<d) %% %<d %% %d = %d".formatted(keySql, SPREAD, shardCount, shard);
+    /** SQL for whether an INTEGER or BIGINT key is {@linkplain #shardOf of} one of these shards. */
+    public String shardCondition(String keySql, List<Integer> shards) {
+        String list = shards.stream().map(String::valueOf).collect(Collectors.joining(", "));
+        return "(%s %% %d + %<d) %% %<d %% %d IN (%s)".formatted(keySql, SPREAD, shardCount, list);
     }
 
     /** The least value of the time column that is not before this moment. */
