@@ -223,9 +223,9 @@ public final class ControlPart implements AutoCloseable {
         link.reportImpaired(impaired);
     }
 
-    /** Says whether this node has long been short of CPU or room. When many are, more nodes get partitions. */
-    public void reportPressed(boolean pressed) {
-        link.reportPressed(pressed);
+    /** Says how much of its CPU, and of its room for a backlog, this node uses. When many are short, their role gets more nodes. */
+    public void reportPressed(int cpuPercent, int backlogPercent) {
+        link.reportPressure(cpuPercent, backlogPercent);
     }
 
     /** Says how busy this node's machine is. Leaderships move toward those with CPU to spare. */

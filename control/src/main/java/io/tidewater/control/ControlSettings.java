@@ -31,8 +31,8 @@ final class ControlSettings {
                     + " this, for a node that keeps failing.");
     static final Setting<Integer> LOG_NODES = Setting.count(
             "cluster.log_nodes",
-            144,
-            "How many nodes of a larger cluster hold partitions at first. The others serve queries, and are taken in when"
+            0,
+            "The fewest nodes that hold partitions; 0 is a fifth of the ingest nodes, from 12 to 120. Others are taken in while"
                     + " these are short of CPU or disk. Only voters read it.");
 
     static final Setting<Integer> SNAPSHOT_EVERY = Setting.count(
@@ -42,7 +42,8 @@ final class ControlSettings {
 
     /** With one beyond the replicas, any of them can be drained. */
     static int logNodes(Settings settings) {
-        return Math.max(Planner.REPLICAS + 1, settings.get(LOG_NODES));
+        int given = settings.get(LOG_NODES);
+        return given == 0 ? 0 : Math.max(Planner.REPLICAS + 1, given);
     }
 
     static Timing timing(Settings settings) {

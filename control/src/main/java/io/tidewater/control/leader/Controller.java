@@ -1,6 +1,8 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.plan.Autoscaler;
 import io.tidewater.control.plan.Planner;
+import io.tidewater.control.plan.ReadRoles;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
@@ -39,9 +41,6 @@ public final class Controller {
 
     private static final long BALANCE_MILLIS = 1_000;
 
-    /** After replicas have moved, the nodes' reports take this long to show what it did for them. */
-    private static final long RELIEF_MILLIS = 15_000;
-
     /** None of these may call back into the controller before returning. */
     public interface Effects {
         /** Replicates a change. It is followed by {@link Controller#committed}, or by the end of this leadership. */
@@ -65,6 +64,8 @@ public final class Controller {
     private final Admissions admissions;
     private final Requests requests;
     private final Leases leases;
+    private final Autoscaler autoscaler;
+    private final ReadRoles readRoles;
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
 
@@ -92,7 +93,6 @@ public final class Controller {
     private long tickedAtMillis = Contact.NEVER;
     private long plannedAtMillis = Contact.NEVER;
     private long balancedAtMillis;
-    private long movedAtMillis;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
@@ -112,7 +112,8 @@ public final class Controller {
         this.nowMillis = nowMillis;
         startedAtMillis = nowMillis;
         balancedAtMillis = nowMillis;
-        movedAtMillis = nowMillis;
+        autoscaler = new Autoscaler(nowMillis);
+        readRoles = new ReadRoles(autoscaler, nowMillis);
         roster = new Roster(state, timing, effects, nowMillis);
         admissions = new Admissions(voters);
         leases = new Leases(state, roster, nowMillis);
@@ -403,17 +404,20 @@ public final class Controller {
         unresolved = planner.failOver();
         // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
         // queries.
-        boolean growing = nowMillis - movedAtMillis >= RELIEF_MILLIS && roster.areManyPressed(draft.ring());
-        planner.maintainRing(growing);
+        planner.maintainRing(autoscaler, nowMillis);
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;
-            movedAtMillis = nowMillis;
+            autoscaler.noteReplicasMoving(nowMillis);
         }
-        if (nowMillis - balancedAtMillis >= BALANCE_MILLIS) {
+        boolean isRound = nowMillis - balancedAtMillis >= BALANCE_MILLIS;
+        planner.assignReads(readRoles, isRound, nowMillis);
+        if (isRound) {
             balancedAtMillis = nowMillis;
             Planner.Spread spread = unbalanced ? planner.balance() : Planner.Spread.EVEN;
             unbalanced = spread != Planner.Spread.EVEN;
-            movedAtMillis = spread == Planner.Spread.REPLICAS_AWAY ? nowMillis : movedAtMillis;
+            if (spread == Planner.Spread.REPLICAS_AWAY) {
+                autoscaler.noteReplicasMoving(nowMillis);
+            }
             if (!unbalanced) {
                 planner.balanceLoad(roster.loads());
             }

@@ -1,6 +1,7 @@
 package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Planner;
+import io.tidewater.control.plan.Usage;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.ControlState;
@@ -45,8 +46,8 @@ public final class Rehearsal implements Controller.Effects {
                             false,
                             false,
                             false,
-                            false,
                             0,
+                            Usage.NONE,
                             Map.of(),
                             List.of(),
                             List.of(),

@@ -3,6 +3,7 @@ package io.tidewater.control.leader;
 import io.tidewater.control.plan.Cpu;
 import io.tidewater.control.plan.Health;
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.plan.Usage;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
@@ -254,12 +255,6 @@ final class Roster implements Health {
         });
     }
 
-    /** Whether a quarter of these nodes are short of CPU or room. Fewer would be a skew, which more nodes do not mend. */
-    boolean areManyPressed(List<String> nodeIds) {
-        long pressed = count(nodeIds, Report::pressed);
-        return pressed > 0 && 4 * pressed >= nodeIds.size();
-    }
-
     boolean hasReports() {
         return contacts.values().stream().anyMatch(contact -> contact.report() != null);
     }
@@ -323,6 +318,13 @@ final class Roster implements Health {
     public Cpu cpu(String nodeId) {
         Contact contact = contacts.get(nodeId);
         return contact == null ? Cpu.UNKNOWN : contact.cpu();
+    }
+
+    @Override
+    public Usage usage(String nodeId) {
+        Contact contact = contacts.get(nodeId);
+        Report report = contact == null ? null : contact.report();
+        return report == null ? Usage.NONE : report.usage();
     }
 
     @Override

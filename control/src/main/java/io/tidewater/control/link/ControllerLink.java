@@ -25,6 +25,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -409,9 +410,16 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    public void reportPressed(boolean pressed) {
+    public void reportPressure(int cpuPercent, int backlogPercent) {
         synchronized (link) {
-            link.setPressed(pressed);
+            link.setPressure(cpuPercent, backlogPercent);
+        }
+    }
+
+    @Override
+    public void reportMirrors(MirrorUsage usage) {
+        synchronized (link) {
+            link.setMirrors(usage);
         }
     }
 

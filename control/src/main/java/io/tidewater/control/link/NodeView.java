@@ -1,12 +1,14 @@
 package io.tidewater.control.link;
 
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.plan.Usage;
 import io.tidewater.control.protocol.ControlProtocol.Grant;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.MirrorUsage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,10 +39,10 @@ public final class NodeView {
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
-    private boolean pressed;
     private boolean cold;
     private boolean prepared;
     private int cpuPercent;
+    private Usage usage = Usage.NONE;
     private Map<String, Integer> answerMicros = Map.of();
     private @Nullable Load unreportedLoad;
 
@@ -157,8 +159,12 @@ public final class NodeView {
         answerMicros = byPeer;
     }
 
-    public void setPressed(boolean value) {
-        pressed = value;
+    public void setPressure(int busyPercent, int backlogPercent) {
+        usage = new Usage(busyPercent, backlogPercent, usage.mirrors());
+    }
+
+    public void setMirrors(MirrorUsage mirrors) {
+        usage = new Usage(usage.cpuPercent(), usage.backlogPercent(), mirrors);
     }
 
     public void setCpuPercent(int value) {
@@ -199,10 +205,10 @@ public final class NodeView {
                 caughtUp,
                 leaving,
                 impaired,
-                pressed,
                 cold,
                 prepared,
                 cpuPercent,
+                usage,
                 answerMicros,
                 List.copyOf(suspectedAtMillis.keySet()),
                 awaited,

@@ -3,6 +3,7 @@ package io.tidewater.control.plan;
 import io.tidewater.control.state.Draft;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,14 +17,29 @@ import java.util.function.Predicate;
  * journal/few-log-nodes.md.
  */
 final class Crew {
+    /** Whoever runs many nodes expects a load that needs them, and it may come at once. */
+    private static final int MEMBERS_PER_IDLE_NODE = 5;
+
+    private static final int MIN_IDLE_NODES = 12;
+    private static final int MAX_IDLE_NODES = 120;
+
     private final Draft draft;
     private final Nodes nodes;
     private final int leastSize;
 
+    /** A {@code leastSize} of 0 leaves that to the number of members. */
     Crew(Draft draft, Nodes nodes, int leastSize) {
         this.draft = draft;
         this.nodes = nodes;
         this.leastSize = leastSize;
+    }
+
+    /** How many nodes the ring has without any load, if there are that many. */
+    int idleSize() {
+        return leastSize > 0
+                ? leastSize
+                : Math.clamp(
+                        nodes.countWith(Member.Role.INGEST) / MEMBERS_PER_IDLE_NODE, MIN_IDLE_NODES, MAX_IDLE_NODES);
     }
 
     /** Makes the ring if there is none and three nodes are eligible. It returns whether there is one now. */
@@ -37,8 +53,8 @@ final class Crew {
         return !draft.ring().isEmpty();
     }
 
-    /** Fills each zone's places, half as many again if {@code growing}, and takes out nodes that should hold nothing. */
-    void maintain(boolean growing) {
+    /** Fills each zone's places, and takes out nodes that should hold nothing. */
+    void maintain(Resize resize) {
         if (draft.ring().isEmpty()) {
             return;
         }
@@ -47,8 +63,7 @@ final class Crew {
         List<String> ring = new ArrayList<>(draft.ring());
         List<String> staying = new ArrayList<>(ring);
         staying.removeAll(leaving);
-        long quota = quota();
-        for (String nodeId : recruits(staying, nodes::isStaying, growing ? quota + Math.ceilDiv(quota, 2) : quota)) {
+        for (String nodeId : recruits(staying, nodes::isStaying, resize.grown(quota()))) {
             Ring.insert(ring, nodeId, nodes);
         }
         for (String nodeId : leaving) {
@@ -56,44 +71,67 @@ final class Crew {
                 ring.remove(nodeId);
             }
         }
-        draft.setRing(ring);
+        draft.setRing(resize == Resize.SHRINK && ring.equals(draft.ring()) ? withoutLastLap() : ring);
+    }
+
+    /** One node fewer in each of the fullest zones, unless that is too few. */
+    private List<String> withoutLastLap() {
+        int quota = quota();
+        Map<String, Integer> counts = countByZone(draft.ring());
+        List<String> ring = new ArrayList<>(draft.ring());
+        for (String nodeId : draft.ring().reversed()) {
+            if (counts.remove(draft.member(nodeId).zone(), quota)) {
+                ring.remove(nodeId);
+            }
+        }
+        return quota > idleQuota() && ring.size() >= idleSize() ? ring : draft.ring();
     }
 
     /** The places of each zone. The fullest sets them, so the ring needs no other memory of how far it has grown. */
-    private long quota() {
+    private int quota() {
+        return countByZone(draft.ring()).values().stream().reduce(idleQuota(), Math::max);
+    }
+
+    private int idleQuota() {
         List<Member> able = draft.members().values().stream()
                 .filter(member ->
                         member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
                 .toList();
-        if (able.size() <= leastSize) {
-            return leastSize;
-        }
-        long zones = able.stream().map(Member::zone).distinct().count();
-        return countByZone(draft.ring()).values().stream().reduce(Math.ceilDiv((long) leastSize, zones), Math::max);
+        int size = idleSize();
+        return able.size() <= size
+                ? able.size()
+                : Math.ceilDiv(
+                        size, (int) able.stream().map(Member::zone).distinct().count());
     }
 
-    private List<String> recruits(List<String> staying, Predicate<String> eligible, long quota) {
+    /** Voters, and then readers and hubs, come last. */
+    private List<String> recruits(List<String> staying, Predicate<String> eligible, int quota) {
         Set<String> present = new HashSet<>(draft.ring());
-        Map<String, Long> counts = countByZone(staying);
+        Map<String, Integer> counts = countByZone(staying);
+        Set<String> reading = new HashSet<>(draft.reads().readers());
+        reading.addAll(draft.reads().hubs());
+        Comparator<Member> preference = Comparator.comparing((Member member) -> reading.contains(member.id()))
+                .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER));
         List<String> recruits = new ArrayList<>();
-        for (Member member : draft.members().values()) {
+        for (Member member :
+                draft.members().values().stream().sorted(preference).toList()) {
             if (!present.contains(member.id())
-                    && counts.getOrDefault(member.zone(), 0L) < quota
+                    && counts.getOrDefault(member.zone(), 0) < quota
                     && eligible.test(member.id())
                     && !nodes.health().isLost(member.id())
                     && !isSpared(member)) {
-                counts.merge(member.zone(), 1L, Long::sum);
+                counts.merge(member.zone(), 1, Integer::sum);
                 recruits.add(member.id());
             }
         }
-        return recruits;
+        return recruits.stream().sorted().toList();
     }
 
-    private Map<String, Long> countByZone(List<String> nodeIds) {
-        Map<String, Long> counts = new HashMap<>();
+    private Map<String, Integer> countByZone(List<String> nodeIds) {
+        Map<String, Integer> counts = new HashMap<>();
         nodeIds.stream()
                 .filter(draft.members()::containsKey)
-                .forEach(nodeId -> counts.merge(draft.member(nodeId).zone(), 1L, Long::sum));
+                .forEach(nodeId -> counts.merge(draft.member(nodeId).zone(), 1, Integer::sum));
         return counts;
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,8 @@ import java.util.stream.Collectors;
 /**
  * Which of its roles a member is used in. A large cluster leaves its voters to the controller, so that no overload
  * delays an election, and the loss of the controller's leader moves no partition and no mirror. Where most nodes are
- * outside the ring, those inside are left to their logs. A member that is not on duty gets no queries.
+ * outside the ring, those inside are left to their logs, unless they are needed as readers.
+ * A member that is not on duty gets no queries.
  */
 public final class Duties {
     /** With this many others in a role, three voters add little to it. */
@@ -23,6 +25,9 @@ public final class Duties {
     /** So far below that, that a failure seldom changes who is used. */
     private static final int MIN_RUNNING_OTHERS = 16;
 
+    /** A smaller cluster would miss the ring in its scans. */
+    private static final int MIN_MEMBERS_TO_DIVIDE = 64;
+
     static final Set<Member.Role> WORK = Set.of(Member.Role.INGEST, Member.Role.QUERY);
 
     private Duties() {}
@@ -30,8 +35,14 @@ public final class Duties {
     /** The state for a node's other parts, in which members have only the roles that they are used in. */
     @SuppressWarnings("ReferenceEquality")
     public static ClusterState show(ControlState state, ControlState last, ClusterState lastShown) {
-        Map<String, Member> members =
-                state.members() == last.members() && state.ring() == last.ring() ? lastShown.members() : used(state);
+        Map<String, Member> members = state.members() == last.members()
+                        && state.ring() == last.ring()
+                        && state.cluster()
+                                .reads()
+                                .readers()
+                                .equals(last.cluster().reads().readers())
+                ? lastShown.members()
+                : used(state);
         return new ClusterState(
                 state.version(),
                 state.incarnation(),
@@ -84,8 +95,12 @@ public final class Duties {
                         && !ring.contains(member.id()))
                 .count();
         // The first condition sets the size, and the second is far enough below it that failures seldom cross it.
-        if (!ring.isEmpty() && all.size() >= 2 * ring.size() && 4 * outside >= ring.size()) {
-            used.replaceAll((nodeId, member) -> member.roles().containsAll(WORK)
+        if (!ring.isEmpty()
+                && all.size() >= Math.max(MIN_MEMBERS_TO_DIVIDE, 2 * ring.size())
+                && 4 * outside >= ring.size()) {
+            Set<String> both = new HashSet<>(state.cluster().reads().readers());
+            both.retainAll(ring);
+            used.replaceAll((nodeId, member) -> member.roles().containsAll(WORK) && !both.contains(nodeId)
                     ? without(member, ring.contains(nodeId) ? Member.Role.QUERY : Member.Role.INGEST)
                     : member);
         }

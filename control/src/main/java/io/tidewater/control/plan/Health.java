@@ -16,6 +16,9 @@ public interface Health {
 
     Cpu cpu(String nodeId);
 
+    /** By its last report. One that does not answer uses nothing. */
+    Usage usage(String nodeId);
+
     /** Whether its peers have found it far slower than the others, and it has not been prompt for long enough since. */
     boolean isSlow(String nodeId);
 

@@ -30,6 +30,23 @@ record Nodes(Draft draft, Health health) {
         return matches(nodeId, Member::isOnDuty);
     }
 
+    /** Whether it has lately had reads of the kind that mirrors answer. */
+    boolean isRead(String nodeId) {
+        return !health.usage(nodeId).mirrors().tables().isEmpty();
+    }
+
+    boolean isWarm(String nodeId) {
+        return matches(nodeId, member -> !member.cold());
+    }
+
+    /** Those that are down count too, so that a failure changes no size that follows from this. */
+    int countWith(Member.Role role) {
+        return (int) draft.members().values().stream()
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.roles().contains(role))
+                .count();
+    }
+
     boolean isCaughtUp(String nodeId) {
         return isLive(nodeId) && health.isCaughtUp(nodeId);
     }

@@ -28,7 +28,7 @@ public final class Planner {
     private final Nodes nodes;
     private final Crew crew;
 
-    /** {@code logNodes} is how many the ring has at least, if the cluster has them. */
+    /** {@code logNodes} is how many the ring has at least, if the cluster has them, or 0 for the default. */
     public Planner(Draft draft, Health health, int logNodes) {
         this.draft = draft;
         this.nodes = new Nodes(draft, health);
@@ -46,8 +46,13 @@ public final class Planner {
     }
 
     /** Adds the ingest nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
-    public void maintainRing(boolean growing) {
-        crew.maintain(growing);
+    public void maintainRing(Autoscaler autoscaler, long nowMillis) {
+        crew.maintain(autoscaler.resizeRing(nodes, nowMillis));
+    }
+
+    /** Chooses the readers, the hubs and the owners of shards. Unless it {@code isRound}, it only replaces those that have gone. */
+    public void assignReads(ReadRoles roles, boolean isRound, long nowMillis) {
+        roles.assign(nodes, Math.min(crew.idleSize(), draft.members().size()), isRound, nowMillis);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.tidewater.control.protocol;
 
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.plan.Usage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param leaseShort whether its lease is overdue, and should not wait for the next round of renewals
  * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
- * @param pressed whether it has long been short of CPU, or of room in its log
  * @param cold whether it is still warming up
  * @param prepared whether it has heard that it is to prepare for duty, and has done so
  * @param cpuPercent how busy its machine is
@@ -34,10 +34,11 @@ public record Report(
         boolean caughtUp,
         boolean leaving,
         boolean impaired,
-        boolean pressed,
+
         boolean cold,
         boolean prepared,
         int cpuPercent,
+        Usage usage,
         Map<String, Integer> answerMicros,
         List<String> suspects,
         List<String> awaited,

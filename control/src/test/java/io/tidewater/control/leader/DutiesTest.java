@@ -94,28 +94,6 @@ class DutiesTest {
     }
 
     @Test
-    void theRingGrowsWhileAQuarterOfItIsPressedAndNotForOneBusyNode() {
-        Simulation cluster = withTable(60, 12);
-        List<String> first = cluster.state().ring();
-        cluster.nodes.get(first.getFirst()).link.setPressed(true);
-        cluster.run(30_000);
-        assertThat(cluster.state().ring()).isEqualTo(first);
-
-        first.subList(0, 3).forEach(id -> cluster.nodes.get(id).link.setPressed(true));
-        cluster.run(60_000);
-        assertEven(cluster, 18);
-
-        while (cluster.state().ring().size() < 57) {
-            cluster.nodes.values().forEach(node -> node.link.setPressed(true));
-            int size = cluster.state().ring().size();
-            cluster.runUntil("it grows", 120_000, () -> cluster.state().ring().size() > size);
-        }
-        cluster.settle();
-        assertEven(cluster, 57);
-        assertThat(withRole(cluster, QUERY)).isEqualTo(holders(cluster));
-    }
-
-    @Test
     void anOutageThatOnlyTheRingNoticesTakesNoNodeOutOfService() {
         Simulation cluster = withTable(60, 12);
 

@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
+import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.node.HedgeDelay;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes reads to the owners of their shards. The mirrors' thread owns it. */
@@ -28,6 +30,12 @@ final class Errands {
     static final class Shard {
         final Topic topic;
         final List<String> owners;
+        /** All of the subject's shards from before their number changed, whose owners are asked last. */
+        final List<Shard> formerShards;
+
+        /** Once the cluster stands otherwise, the reads that wait here start again. */
+        boolean isOutdated;
+
         long restUntilNanos = System.nanoTime();
 
         /** Reads wait here while its owners have prospects but no answer. */
@@ -35,20 +43,34 @@ final class Errands {
 
         private Prospect prospect = Prospect.NONE;
 
-        Shard(Topic topic, List<String> owners) {
+        Shard(Topic topic, List<String> owners, List<Shard> formerShards) {
             this.topic = topic;
             this.owners = owners;
+            this.formerShards = formerShards;
+        }
+
+        /** Null if the keys lie in several, whose cuts would differ. */
+        static @Nullable Shard of(long[] keys, List<Shard> all) {
+            int shard = Subject.shardOf(keys[0], all.size());
+            for (long key : keys) {
+                if (Subject.shardOf(key, all.size()) != shard) {
+                    return null;
+                }
+            }
+            return all.get(shard);
         }
     }
 
     private final Peers peers;
     private final EventExecutor loop;
     private final Trickle trickle;
+    private final Consumer<WaitingReads.Read> startAgain;
 
     /** After this an owner's twin is asked too. */
     private final HedgeDelay hedgeDelay = new HedgeDelay(FIND_MILLIS);
 
-    Errands(Sources sources, EventExecutor loop) {
+    Errands(Sources sources, EventExecutor loop, Consumer<WaitingReads.Read> startAgain) {
+        this.startAgain = startAgain;
         this.trickle = new Trickle(() -> sources.cluster().state().readers().size(), System.nanoTime());
         this.peers = sources.node().peers();
         this.loop = loop;
@@ -87,6 +109,10 @@ final class Errands {
     private void retry(Shard shard) {
         List<WaitingReads.Read> waiting = List.copyOf(shard.parked);
         shard.parked.clear();
+        if (shard.isOutdated) {
+            waiting.forEach(startAgain);
+            return;
+        }
         for (int index = 0; index < waiting.size(); index++) {
             dispatch(shard, waiting.get(index), index == 0);
         }
@@ -100,6 +126,8 @@ final class Errands {
         /** Whether the {@link Trickle} has let it pass already. */
         private final boolean hasPassed;
 
+        private final @Nullable Shard former;
+        private final int ownerCount;
         private final int first = ThreadLocalRandom.current().nextInt(2);
 
         private final long beganNanos = System.nanoTime();
@@ -114,24 +142,30 @@ final class Errands {
             this.shard = shard;
             this.read = read;
             this.hasPassed = hasPassed;
+            this.former =
+                    shard.formerShards.isEmpty() ? null : Shard.of(read.wanted().keys(), shard.formerShards);
+            this.ownerCount = shard.owners.size() + (former == null ? 0 : former.owners.size());
         }
 
         void askNext() {
             cancelTimer();
-            if (asked == shard.owners.size()) {
+            if (asked == ownerCount) {
                 leaveOrPark();
                 return;
             }
-            int side = (first + asked++) % shard.owners.size();
+            Shard next = former != null && asked >= shard.owners.size() ? former : shard;
+            String owner = next.owners.get((first + asked++) % next.owners.size());
             long lateNanos = hedgeDelay.nanos();
-            if (asked < shard.owners.size()) {
+            if (asked < ownerCount) {
                 timer = loop.schedule(this::askNext, lateNanos, TimeUnit.NANOSECONDS);
-            } else if (asked == 1) {
+            } else if (asked == 1 && shard.topic.subject.shardCount() == 1) {
                 timer = loop.schedule(this::askNext, lateNanos + LONE_WAIT_NANOS, TimeUnit.NANOSECONDS);
             } else {
                 timer = loop.schedule(() -> end(null), read.untilNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
             }
-            peers.call(shard.owners.get(side), MirrorProtocol.FIND, read.wanted(), FIND_MILLIS)
+            Wanted wanted =
+                    new Wanted(next.topic, read.wanted().keys(), read.wanted().since());
+            peers.call(owner, MirrorProtocol.FIND, wanted, FIND_MILLIS)
                     .whenCompleteAsync((reply, _) -> hear(reply), loop);
         }
 
@@ -158,7 +192,7 @@ final class Errands {
             if (reply != null && reply.prospect().compareTo(prospect) > 0) {
                 prospect = reply.prospect();
             }
-            if (++refused == shard.owners.size()) {
+            if (++refused == ownerCount) {
                 shard.prospect = prospect;
                 shard.restUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leastRestMillis);
             }

@@ -34,10 +34,15 @@ final class Handover {
     /** Any thread may call. */
     CompletableFuture<Void> copyAll() {
         ClusterState state = sources.cluster().state();
+        if (!state.reads().readers().isEmpty()) {
+            // Going on duty does not make it one of the chosen readers.
+            return CompletableFuture.completedFuture(null);
+        }
         Member member = Objects.requireNonNull(state.members().get(self));
         CompletableFuture<Void> copied = CompletableFuture.completedFuture(null);
-        for (Member owner :
-                Owners.able(state).filter(other -> !other.id().equals(self)).toList()) {
+        for (Member owner : state.readers().stream()
+                .filter(other -> !other.id().equals(self))
+                .toList()) {
             CompletableFuture<List<Topic>> owned = peers.call(owner.id(), MirrorProtocol.OWNED, Empty.VALUE, ASK_MILLIS)
                     .exceptionally(_ -> List.of());
             copied = copied.thenCompose(_ -> owned)

@@ -1,11 +1,13 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.task.Threads;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of some keys at a fresh cut: in this node's own mirror if it has one, and else in an owner's. All the
@@ -34,13 +35,15 @@ public final class MirrorService implements AutoCloseable {
 
     // Owned by the loop.
     private final Map<Topic, List<Errands.Shard>> placements = new HashMap<>();
-    private Map<String, Member> members = Map.of();
+    private final MirrorMeter meter = new MirrorMeter();
+    private ClusterState placedIn = ClusterState.UNKNOWN;
+    private boolean reporting;
 
     public MirrorService(Sources sources) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         this.mirrors = new Mirrors(sources, new Puller(sources, loop), loaders);
-        this.errands = new Errands(sources, loop);
+        this.errands = new Errands(sources, loop, this::route);
         sources.cluster().prepareForQueriesBy(new Handover(sources, loop, mirrors)::copyAll);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()
@@ -52,7 +55,7 @@ public final class MirrorService implements AutoCloseable {
     public void find(Wanted wanted, int timeoutMillis, Found.Listener listener) {
         // The other half is for the general path.
         long spareNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2);
-        loop.execute(() -> route(wanted, spareNanos, listener));
+        loop.execute(() -> route(new WaitingReads.Read(wanted, listener, System.nanoTime() + spareNanos)));
     }
 
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */
@@ -65,30 +68,63 @@ public final class MirrorService implements AutoCloseable {
         loaders.close();
     }
 
-    private void route(Wanted wanted, long spareNanos, Found.Listener listener) {
+    private void route(WaitingReads.Read read) {
+        keepReporting();
+        Wanted wanted = read.wanted();
         List<Errands.Shard> shards = shardsOf(wanted.topic());
         List<String> owners = shards.getFirst().owners;
         boolean ownsAll = shards.size() == 1 && owners.contains(sources.node().nodeId());
         Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? owners.size() : 0);
-        long now = System.nanoTime();
         if (mirror != null) {
-            mirror.find(new WaitingReads.Read(wanted, listener, now + spareNanos));
+            mirror.find(read);
             return;
         }
-        Errands.Shard shard = shardOf(wanted, shards);
-        if (shard == null || now - shard.restUntilNanos < 0) {
-            listener.accept(null);
+        meter.countRead(wanted.topic().subject);
+        Errands.Shard shard = Errands.Shard.of(wanted.keys(), shards);
+        if (shard == null || System.nanoTime() - shard.restUntilNanos < 0) {
+            read.listener().accept(null);
         } else {
-            errands.run(
-                    shard,
-                    new WaitingReads.Read(
-                            new Wanted(shard.topic, wanted.keys(), wanted.since()), listener, now + spareNanos));
+            errands.run(shard, read);
+        }
+    }
+
+    private void keepReporting() {
+        if (!reporting) {
+            reporting = true;
+            loop.schedule(this::report, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Also frees the shards that have gone to others, since the controller counts on their memory. */
+    private void report() {
+        ClusterState state = sources.cluster().state();
+        Map<Topic, Long> needed = new HashMap<>();
+        mirrors.neededBytes().forEach((topic, bytes) -> {
+            Mirror mirror = mirrors.serving(topic);
+            if (topic.subject.shardCount() == 1
+                    || Owners.of(state, topic.subject).contains(sources.node().nodeId())) {
+                needed.put(topic, bytes);
+            } else if (mirror != null) {
+                mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "Its shard has other owners"));
+            }
+        });
+        List<MirrorUsage.Table> tables = meter.measure(needed);
+        sources.cluster()
+                .reportMirrors(new MirrorUsage(
+                        mirrors.maxBytes(), needed.keySet().stream().anyMatch(mirrors::isComing), tables));
+        reporting = false;
+        if (!tables.isEmpty()) {
+            keepReporting();
         }
     }
 
     private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
         Topic topic = wanted.topic();
         int shardCount = topic.subject.shardCount();
+        keepReporting();
+        if (mirrors.serving(topic) == null && !isWorthMaking(topic.subject)) {
+            return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, 0, Prospect.BUILDING));
+        }
         Mirror mirror = mirrors.having(topic, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
         if (mirror == null) {
             // A mirror that starts too late for this read may still serve others.
@@ -107,6 +143,14 @@ public final class MirrorService implements AutoCloseable {
         return reply;
     }
 
+    /** Not if the table is now divided otherwise, or the shard is others'. The asker is then about to hear so. */
+    private boolean isWorthMaking(Subject subject) {
+        ClusterState state = sources.cluster().state();
+        return subject.shardCount() == Owners.shardCount(state, subject)
+                && (subject.shardCount() == 1
+                        || Owners.of(state, subject).contains(sources.node().nodeId()));
+    }
+
     private MirrorProtocol.Given give(MirrorProtocol.Copying copying, String node) {
         MirrorProtocol.Pull wanted = copying.wanted();
         boolean isNew = copying.place().parts() == 0;
@@ -121,30 +165,25 @@ public final class MirrorService implements AutoCloseable {
         return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
     }
 
-    @SuppressWarnings("ReferenceEquality") // Unchanged members are shared between states.
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts are shared between states.
     private List<Errands.Shard> shardsOf(Topic topic) {
         ClusterState state = sources.cluster().state();
-        if (state.members() != members || placements.size() > 1_024) {
-            members = state.members();
+        if (state.members() != placedIn.members() || state.reads() != placedIn.reads() || placements.size() > 1_024) {
+            placedIn = state;
+            placements.values().forEach(shards -> shards.forEach(shard -> shard.isOutdated = true));
             placements.clear();
         }
         return placements.computeIfAbsent(topic, whole -> {
-            int count = Owners.shardCount(state, whole.subject);
-            return IntStream.range(0, count)
-                    .mapToObj(shard -> whole.subject.inShard(shard, count))
-                    .map(subject -> new Errands.Shard(Topic.of(subject), Owners.of(state, subject)))
-                    .toList();
+            List<Errands.Shard> former =
+                    divide(whole.subject, Owners.formerShardCount(state, whole.subject), List.of());
+            return divide(whole.subject, Owners.shardCount(state, whole.subject), former);
         });
     }
 
-    /** Null if the keys lie in several, whose cuts would differ. */
-    private static Errands.@Nullable Shard shardOf(Wanted wanted, List<Errands.Shard> all) {
-        int shard = Subject.shardOf(wanted.keys()[0], all.size());
-        for (long key : wanted.keys()) {
-            if (Subject.shardOf(key, all.size()) != shard) {
-                return null;
-            }
-        }
-        return all.get(shard);
+    private List<Errands.Shard> divide(Subject whole, int count, List<Errands.Shard> former) {
+        return IntStream.range(0, count)
+                .mapToObj(shard -> whole.inShard(shard, count))
+                .map(subject -> new Errands.Shard(Topic.of(subject), Owners.of(placedIn, subject), former))
+                .toList();
     }
 }

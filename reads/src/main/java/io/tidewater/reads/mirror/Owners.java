@@ -4,6 +4,7 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -14,9 +15,6 @@ import java.util.stream.Stream;
 final class Owners {
     /** A smaller cluster has one owner for a subject, since each has every leader go through its new rows. */
     private static final int TWIN_NODES = 8;
-
-    private static final int NODES_PER_SHARD = 9;
-    private static final int MAX_SHARDS = 32;
 
     private Owners() {}
 
@@ -34,33 +32,57 @@ final class Owners {
                 .toList();
     }
 
-    /** A view's recent rows are few, and are not divided. */
+    /** A view's recent rows are few. */
+    static boolean isDivisible(Subject subject) {
+        return subject.viewId() == 0 && subject.keyIndex() >= 0;
+    }
+
     static int shardCount(ClusterState state, Subject subject) {
-        return subject.viewId() != 0
-                ? 1
-                : Math.clamp(Integer.highestOneBit(state.members().size() / NODES_PER_SHARD), 1, MAX_SHARDS);
+        return listed(state, subject).map(shards -> shards.owners().size()).orElse(1);
+    }
+
+    /** Of the shards that answer until the present ones are loaded, or 0. */
+    static int formerShardCount(ClusterState state, Subject subject) {
+        return listed(state, subject)
+                .map(shards -> shards.formerOwners().size())
+                .orElse(0);
     }
 
     /**
-     * One node or two, in different zones if possible. Each node is a candidate for one shard of a table first. When a node or
-     * a zone goes or comes, one of the two stays an owner, so the new one can copy it.
+     * One node or two, in different zones if possible. The controller lists those of shards. Any other subject is hashed to the
+     * readers: when a node or a zone goes or comes, one of the two stays an owner, so the new one can copy it.
      */
     static List<String> of(ClusterState state, Subject subject) {
-        return among(able(state).toList(), state, subject);
+        return listed(state, subject).stream()
+                .flatMap(shards -> Stream.of(shards.owners(), shards.formerOwners()))
+                .filter(byShard -> byShard.size() == subject.shardCount())
+                .map(byShard -> byShard.get(subject.shard()))
+                .filter(owners -> !owners.isEmpty())
+                .findFirst()
+                .orElseGet(() -> subject.shardCount() == 1 ? among(state.readers(), state, subject) : List.of());
     }
 
-    /** Whether a member that is not on duty will be an owner once it is. */
+    /** Whether a member that is not on duty will be an owner once it is, in a cluster where every query node reads. */
     static boolean willOwn(Member newcomer, ClusterState state, Subject subject) {
-        return subject.shardCount() == shardCount(state, subject)
-                && among(Stream.concat(able(state), Stream.of(newcomer)).toList(), state, subject)
+        return listed(state, subject).isEmpty()
+                && among(
+                                Stream.concat(state.readers().stream(), Stream.of(newcomer))
+                                        .toList(),
+                                state,
+                                subject)
                         .contains(newcomer.id());
     }
 
+    private static Optional<ReadPlacement.Shards> listed(ClusterState state, Subject subject) {
+        return isDivisible(subject) ? state.reads().shardsOf(subject.tableId()) : Optional.empty();
+    }
+
+    private static Comparator<String> orderFor(Subject subject) {
+        return Rendezvous.orderFor(subject.tableId() + "/" + subject.viewId() + "/" + subject.shard());
+    }
+
     private static List<String> among(List<Member> able, ClusterState state, Subject subject) {
-        String key = subject.tableId() + "/" + subject.viewId() + "/" + subject.shard();
-        Comparator<Member> order = Comparator.comparing((Member member) ->
-                        Math.floorMod(member.id().hashCode(), subject.shardCount()) != subject.shard())
-                .thenComparing(Member::id, Rendezvous.orderFor(key));
+        Comparator<Member> order = Comparator.comparing(Member::id, orderFor(subject));
         Member first = able.stream().min(order).orElse(null);
         if (first == null) {
             return List.of();
@@ -77,8 +99,7 @@ final class Owners {
      * copies spread from one another. The first owner comes last, since it makes the mirror if nobody has it.
      */
     static List<String> donorsFor(String self, List<String> owners, ClusterState state, RandomGenerator random) {
-        List<String> others = able(state)
-                .map(Member::id)
+        List<String> others = readers(state).stream()
                 .filter(node -> !node.equals(self) && !owners.contains(node))
                 .toList();
         Stream<String> any = owners.contains(self) || others.isEmpty()
@@ -86,11 +107,5 @@ final class Owners {
                 : Stream.of(others.get(random.nextInt(others.size())));
         return Stream.concat(any, owners.reversed().stream().filter(owner -> !owner.equals(self)))
                 .toList();
-    }
-
-    static Stream<Member> able(ClusterState state) {
-        return state.members().values().stream()
-                .filter(member ->
-                        member.state() == Member.State.UP && member.roles().contains(Member.Role.QUERY));
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,13 +19,10 @@ class OwnersTest {
     private static final Subject WHOLE = new Subject(7, 1, 0, null, List.of(), 0, -1, 0, 1);
 
     @Test
-    void whenAZoneOrANodeGoesOrComesEveryShardKeepsEachOwnerThatRunsAndHasTwoZones() {
+    void whenAZoneOrANodeGoesOrComesEverySubjectKeepsEachOwnerThatRunsAndHasTwoZones() {
         ClusterState healthy = cluster(300, _ -> false);
-        int count = Owners.shardCount(healthy, WHOLE);
-
-        assertThat(count).isEqualTo(32);
-        for (int shard = 0; shard < count; shard++) {
-            Subject subject = WHOLE.inShard(shard, count);
+        for (int table = 0; table < 32; table++) {
+            Subject subject = new Subject(table, 1, 0, null, List.of(), 0, -1, 0, 1);
             List<String> before = Owners.of(healthy, subject);
             List<IntPredicate> losses = List.of(
                     node -> node % 3 == 0,
@@ -53,6 +52,23 @@ class OwnersTest {
                     .hasSameSizeAs(before)
                     .doesNotContainAnyElementsOf(before);
         }
+    }
+
+    @Test
+    void shardsHaveTheListedOwnersAndAllElseIsHashedToTheReaders() {
+        List<List<String>> owners = List.of(List.of("n1", "n2"), List.of("n3"));
+        ReadPlacement placement = new ReadPlacement(
+                List.of("n1", "n2", "n3"), List.of(), List.of(new ReadPlacement.Shards(7, owners, List.of(List.of()))));
+        ClusterState state =
+                new ClusterState(1, 1, cluster(300, _ -> false).members(), Map.of(), History.NONE, placement);
+        Subject view = new Subject(7, 1, 9, null, List.of(), 0, -1, 0, 1);
+
+        assertThat(Owners.shardCount(state, WHOLE)).isEqualTo(2);
+        assertThat(Owners.of(state, WHOLE.inShard(1, 2))).containsExactly("n3");
+        assertThat(Owners.of(state, WHOLE.inShard(1, 4))).isEmpty();
+        assertThat(Owners.shardCount(state, view)).isEqualTo(1);
+        assertThat(Owners.of(state, view)).hasSize(2).isSubsetOf(placement.readers());
+        assertThat(Owners.of(state, WHOLE)).hasSize(2).isSubsetOf(placement.readers());
     }
 
     private static int numberOf(String node) {

@@ -24,13 +24,9 @@ final class Routes {
         return route.version() > knownVersion ? route : route.withoutLeaders();
     }
 
-    /** Those of the nodes with the query role, so that clients' reads spare the nodes that only keep logs. */
+    /** Those of the readers, so that their code stays warm, and clients' reads spare the other nodes. */
     String[] addresses(ClusterState latest) {
-        return latest.members().values().stream()
-                .filter(member ->
-                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.QUERY))
-                .map(Member::nativeAddress)
-                .toArray(String[]::new);
+        return latest.readers().stream().map(Member::nativeAddress).toArray(String[]::new);
     }
 
     private TableRoute describe(TablePlacement table) {

@@ -5,29 +5,22 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 
-/** Whether this node has long been short of CPU, or is short of room for rows that are not durable, so that more should share its work. */
+/** Reports how much of its CPU this node uses, and of its room for rows that are not durable. The controller sizes roles by that. */
 public final class Pressure implements Runnable {
-    public static final long PERIOD_MILLIS = 5_000;
+    public static final long PERIOD_MILLIS = 2_500;
 
-    /** Longer than the worst of a cold start, which moves to other cold nodes would only prolong. */
-    private static final int LASTING_PERIODS = 12;
-
-    /** The rest is for a neighbour's partitions, when that fails. */
-    private static final double BUSY_SHARE = 0.7;
-
-    /** Just above where seals are hurried. Moving a replica copies its backlog, so it is moved while that is small. */
-    private static final double FULL_SHARE = 0.35;
+    public interface Listener {
+        void accept(int cpuPercent, int backlogPercent);
+    }
 
     private final DoubleSupplier cpuShare;
     private final DoubleSupplier logFill;
-    private final Consumer<Boolean> report;
-    private int periods;
+    private final Listener report;
 
-    public Pressure(DoubleSupplier cpuShare, DoubleSupplier logFill, Consumer<Boolean> report) {
+    public Pressure(DoubleSupplier cpuShare, DoubleSupplier logFill, Listener report) {
         this.cpuShare = cpuShare;
         this.logFill = logFill;
         this.report = report;
@@ -57,7 +50,10 @@ public final class Pressure implements Runnable {
 
     @Override
     public void run() {
-        periods = cpuShare.getAsDouble() > BUSY_SHARE ? Math.min(periods + 1, LASTING_PERIODS) : 0;
-        report.accept(periods == LASTING_PERIODS || logFill.getAsDouble() > FULL_SHARE);
+        report.accept(percent(cpuShare), percent(logFill));
+    }
+
+    private static int percent(DoubleSupplier share) {
+        return Math.clamp(Math.round(100 * share.getAsDouble()), 0, 100);
     }
 }

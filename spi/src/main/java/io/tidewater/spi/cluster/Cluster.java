@@ -123,6 +123,9 @@ public interface Cluster {
     /** Reports the nodes that are down, and without which this node's recoveries cannot go on. */
     default void reportAwaited(List<String> nodeIds) {}
 
+    /** Reports what this node knows of the demand for mirrors. */
+    default void reportMirrors(MirrorUsage usage) {}
+
     /** Names what this node does each time before it gets queries again. That must not block, and must end, since others wait for their turn. */
     default void prepareForQueriesBy(Supplier<CompletableFuture<Void>> work) {}
 

@@ -16,7 +16,8 @@ public record ReadPlacement(List<String> readers, List<String> hubs, List<Shards
 
     /**
      * @param owners by shard
-     * @param formerOwners the same from before their number changed, or empty. They answer until the new shards are loaded
+     * @param formerOwners the same from before their number changed, or empty. They answer until the new shards are loaded.
+     *     For a table that was not divided, it has one shard and names nobody
      */
     public record Shards(long tableId, List<List<String>> owners, List<List<String>> formerOwners) {}
 

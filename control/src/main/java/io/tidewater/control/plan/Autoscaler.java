@@ -1,0 +1,130 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.spi.cluster.Member;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Says when the ring and the readers get more nodes, which is within seconds, and when fewer, which is after ten calm minutes.
+ * One leadership owns it. The next starts the waits again. See journal/roles-by-load.md.
+ */
+public final class Autoscaler {
+    /** The rest is for a neighbour's partitions, when that fails. */
+    private static final int BUSY_LOG_PERCENT = 70;
+
+    /** The rest is for a lost zone's reads. */
+    private static final int BUSY_READER_PERCENT = 60;
+
+    /** Nodes that share a machine, or a large scan, are all busy together, and more of them would not help. */
+    private static final int SPARE_PERCENT = 50;
+
+    private static final int CALM_PERCENT = 30;
+
+    /** Just above where seals are hurried. Moving a replica copies its backlog, so it is moved while that is small. */
+    private static final int FULL_BACKLOG_PERCENT = 35;
+
+    private static final int CALM_BACKLOG_PERCENT = 10;
+
+    /** Moves pause partitions, so the ring does not grow for a shorter peak. */
+    private static final long LASTING_MILLIS = 15_000;
+
+    /** The nodes' reports take this long to show what a step did for them. */
+    private static final long RELIEF_MILLIS = 6_000;
+
+    /** Moves that are stuck put off the next growth only this long. */
+    private static final long STUCK_MILLIS = 120_000;
+
+    private static final long CALM_MILLIS = 600_000;
+    private static final long RING_SHRINK_MILLIS = 60_000;
+
+    private long ringHadCpuAtMillis;
+    private long ringNeededAtMillis;
+    private long ringGrewAtMillis;
+    private long replicasMovedAtMillis;
+    private long readersNeededAtMillis;
+    private long readersGrewAtMillis;
+
+    public Autoscaler(long nowMillis) {
+        ringHadCpuAtMillis = nowMillis;
+        ringNeededAtMillis = nowMillis;
+        ringGrewAtMillis = nowMillis;
+        replicasMovedAtMillis = nowMillis;
+        readersNeededAtMillis = nowMillis;
+        readersGrewAtMillis = nowMillis;
+    }
+
+    public void noteReplicasMoving(long nowMillis) {
+        replicasMovedAtMillis = nowMillis;
+    }
+
+    void noteReadersNeeded(long nowMillis) {
+        readersNeededAtMillis = nowMillis;
+    }
+
+    Resize resizeRing(Nodes nodes, long nowMillis) {
+        List<String> ring = nodes.draft().ring();
+        // A cold node needs twice the CPU, which moves to other cold nodes would only prolong.
+        if (!areMany(ring, id -> cpu(nodes, id) > BUSY_LOG_PERCENT && nodes.isWarm(id))
+                || !haveOthersCpu(nodes, ring, Member.Role.INGEST)) {
+            ringHadCpuAtMillis = nowMillis;
+        }
+        if (areMany(ring, id -> cpu(nodes, id) > CALM_PERCENT)
+                || ring.stream().anyMatch(id -> backlog(nodes, id) > CALM_BACKLOG_PERCENT || !nodes.isOnDuty(id))) {
+            ringNeededAtMillis = nowMillis;
+        }
+        long stillMillis = nowMillis - replicasMovedAtMillis;
+        if (stillMillis >= RELIEF_MILLIS || nowMillis - ringGrewAtMillis >= STUCK_MILLIS) {
+            boolean isFilling = areMany(ring, id -> backlog(nodes, id) > FULL_BACKLOG_PERCENT);
+            if (isFilling || nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS) {
+                ringGrewAtMillis = nowMillis;
+                ringHadCpuAtMillis = nowMillis;
+                return isFilling ? Resize.DOUBLE : Resize.GROW_BY_HALF;
+            }
+        }
+        return nowMillis - ringNeededAtMillis >= CALM_MILLIS && stillMillis >= RING_SHRINK_MILLIS
+                ? Resize.SHRINK
+                : Resize.KEEP;
+    }
+
+    Resize resizeReaders(Nodes nodes, long nowMillis) {
+        List<String> readers = nodes.draft().reads().readers();
+        if (areMany(readers, id -> cpu(nodes, id) > CALM_PERCENT)) {
+            readersNeededAtMillis = nowMillis;
+        }
+        if (nowMillis - readersGrewAtMillis >= RELIEF_MILLIS
+                && areMany(
+                        readers, id -> cpu(nodes, id) > BUSY_READER_PERCENT && (nodes.isWarm(id) || nodes.isRead(id)))
+                && haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
+            readersGrewAtMillis = nowMillis;
+            return Resize.DOUBLE;
+        }
+        return nowMillis - readersNeededAtMillis >= CALM_MILLIS ? Resize.SHRINK : Resize.KEEP;
+    }
+
+    /** A quarter. Fewer would be a skew, which more nodes do not mend. */
+    private static boolean areMany(List<String> nodeIds, Predicate<String> condition) {
+        return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
+    }
+
+    /** Whether most of the nodes that could join these have CPU to spare. */
+    private static boolean haveOthersCpu(Nodes nodes, List<String> nodeIds, Member.Role role) {
+        Set<String> taken = Set.copyOf(nodeIds);
+        List<Member> others = nodes.draft().members().values().stream()
+                .filter(member -> member.isOnDuty() && member.roles().contains(role) && !taken.contains(member.id()))
+                .toList();
+        return 2
+                        * others.stream()
+                                .filter(member -> cpu(nodes, member.id()) < SPARE_PERCENT)
+                                .count()
+                > others.size();
+    }
+
+    private static int cpu(Nodes nodes, String nodeId) {
+        return nodes.health().usage(nodeId).cpuPercent();
+    }
+
+    private static int backlog(Nodes nodes, String nodeId) {
+        return nodes.health().usage(nodeId).backlogPercent();
+    }
+}

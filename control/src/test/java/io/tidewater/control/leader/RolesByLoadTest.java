@@ -1,0 +1,259 @@
+package io.tidewater.control.leader;
+
+import static io.tidewater.spi.cluster.Member.Role.CONTROLLER;
+import static io.tidewater.spi.cluster.Member.Role.INGEST;
+import static io.tidewater.spi.cluster.Member.Role.QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.spi.cluster.MirrorUsage;
+import io.tidewater.spi.cluster.ReadPlacement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RolesByLoadTest {
+    private static final long BUDGET_BYTES = 1_000;
+
+    private Simulation cluster;
+
+    @ParameterizedTest(name = "{0} nodes")
+    @CsvSource({"12,12,0,3", "36,12,3,3", "300,60,30,6"})
+    void withoutLoadEachRoleHasFewNodesOfItsOwnInEveryZone(int size, int logNodes, int readers, int hubs) {
+        start(size);
+
+        assertThat(zonesOf(ring())).containsOnly(logNodes / 3L).hasSize(3);
+        assertThat(zonesOf(reads().hubs())).containsOnly(hubs / 3L).hasSize(3);
+        assertThat(reads().readers()).hasSize(readers);
+        if (readers > 0) {
+            assertThat(zonesOf(reads().readers())).containsOnly(readers / 3L);
+            assertThat(reads().readers()).doesNotContainAnyElementsOf(ring());
+            assertThat(reads().hubs())
+                    .doesNotContainAnyElementsOf(ring())
+                    .doesNotContainAnyElementsOf(reads().readers());
+        }
+    }
+
+    @Test
+    void theRingGrowsWhileAQuarterOfItIsBusyAndOthersAreNot() {
+        start(36);
+        List<String> first = ring();
+
+        press(first.subList(0, 2), 90, 0);
+        cluster.run(30_000);
+        press(cluster.nodes.keySet(), 90, 0);
+        cluster.run(30_000);
+        assertThat(ring()).isEqualTo(first);
+
+        press(cluster.nodes.keySet(), 20, 0);
+        press(first.subList(0, 3), 90, 0);
+        cluster.runUntil("it grows", 17_000, () -> ring().size() > 12);
+        cluster.settle();
+        Placements.assertEven(cluster, 18);
+    }
+
+    @Test
+    void aBacklogSpreadsToEveryDiskAndTheRingThenShrinksSlowly() {
+        start(27);
+
+        press(cluster.nodes.keySet(), 90, 40);
+        cluster.runUntil("all hold logs", 60_000, () -> ring().size() == 27);
+        cluster.settle();
+        Placements.assertEven(cluster, 27);
+
+        press(cluster.nodes.keySet(), 20, 0);
+        cluster.run(590_000);
+        assertThat(ring()).hasSize(27);
+        cluster.run(50_000);
+        assertThat(ring()).hasSize(24);
+        cluster.run(500_000);
+        Placements.assertEven(cluster, 12);
+        assertThat(zonesOf(ring())).containsOnly(4L);
+        assertThat(reads().readers()).doesNotContainAnyElementsOf(ring());
+    }
+
+    @Test
+    void busyReadersDoubleWithinSecondsAndCalmOnesGoOneAtATime() {
+        start(27);
+
+        press(reads().readers(), 80, 0);
+        cluster.runUntil("they double", 2_000, () -> reads().readers().size() == 6);
+        press(reads().readers(), 80, 0);
+        cluster.runUntil("they double again", 8_000, () -> reads().readers().size() == 12);
+
+        press(reads().readers(), 10, 0);
+        cluster.run(590_000);
+        assertThat(reads().readers()).hasSize(12);
+        cluster.run(20_000);
+        assertThat(reads().readers()).hasSize(11);
+        cluster.run(200_000);
+        assertThat(zonesOf(reads().readers())).containsExactly(1L, 1L, 1L);
+    }
+
+    @Test
+    void aTableIsDividedByItsBytesIfItsReadsPayForTheReaders() {
+        start(36);
+
+        read(3, 200, 100);
+        read(3, 4_000, 5);
+        assertThat(reads().tables()).isEmpty();
+
+        read(2, 4_000, 100);
+        assertThat(shards().owners()).hasSize(16);
+        assertThat(reads().readers()).hasSizeBetween(11, 13);
+        assertWellPlaced(4_000);
+    }
+
+    @Test
+    void aSmallTableIsDividedByItsReads() {
+        start(18);
+
+        read(2, 10, 18_000);
+
+        assertThat(shards().owners()).hasSize(4);
+        assertThat(shards().owners().stream().flatMap(List::stream)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shardsThatGrowFirstMoveApartAndAreThenDividedBesideTheirFormerOwners() {
+        start(66);
+        read(10, 2_000, 500);
+
+        read(30, 4_000, 500);
+        List<List<String>> apart = shards().owners();
+        assertThat(apart).hasSize(8);
+        assertWellPlaced(4_000);
+
+        read(2, 5_000, 500);
+        assertThat(shards().owners()).hasSize(32);
+        assertThat(shards().formerOwners()).isEqualTo(apart);
+        read(10, 5_000, 500);
+        assertThat(shards().formerOwners()).isEmpty();
+        assertWellPlaced(5_000);
+
+        cluster.nodes.values().forEach(node -> node.link.setMirrors(MirrorUsage.NONE));
+        cluster.runUntil("it is forgotten", 10_000, () -> reads().tables().isEmpty());
+    }
+
+    @Test
+    void aLostZoneLeavesEveryShardAnOwnerAndGetsItsRolesBackOneAtATime() {
+        start(66);
+        read(10, 4_000, 100);
+        ReadPlacement before = reads();
+        List<String> zone =
+                IntStream.range(0, 22).mapToObj(i -> "n" + (3 * i + 1)).toList();
+
+        zone.forEach(cluster::kill);
+        read(6, 4_000, 100);
+        assertThat(reads().readers())
+                .hasSizeGreaterThanOrEqualTo(before.readers().size())
+                .doesNotContainAnyElementsOf(zone);
+        assertThat(reads().hubs()).hasSize(3).doesNotContainAnyElementsOf(zone);
+        assertWellPlaced(4_000);
+        assertEachShardKeptAnOwner(before);
+
+        before = reads();
+        zone.forEach(id -> cluster.start(id, "z1", true));
+        read(30, 4_000, 100);
+        assertThat(reads()).isEqualTo(before);
+
+        zone.forEach(id -> cluster.nodes.get(id).link.setCold(false));
+        for (int step = 0; step < 12; step++) {
+            before = reads();
+            read(10, 4_000, 100);
+            List<String> newcomers = new ArrayList<>(reads().readers());
+            newcomers.addAll(reads().hubs());
+            newcomers.removeAll(before.readers());
+            newcomers.removeAll(before.hubs());
+            assertThat(newcomers).hasSizeLessThanOrEqualTo(1);
+            assertEachShardKeptAnOwner(before);
+        }
+        assertThat(zonesOf(reads().hubs())).containsExactly(1L, 1L, 1L);
+        assertThat(zonesOf(reads().readers()))
+                .hasSize(3)
+                .allMatch(count -> count >= reads().readers().size() / 3);
+    }
+
+    @Test
+    void aNewLeaderMovesNothing() {
+        start(36);
+        read(10, 4_000, 100);
+        ReadPlacement before = reads();
+
+        cluster.elect(500);
+        read(40, 4_000, 100);
+
+        assertThat(reads()).isEqualTo(before);
+    }
+
+    private void assertEachShardKeptAnOwner(ReadPlacement before) {
+        assertThat(shards().owners())
+                .zipSatisfy(
+                        before.tables().getFirst().owners(),
+                        (now, then) -> assertThat(now).containsAnyElementsOf(then));
+    }
+
+    private void assertWellPlaced(long bytes) {
+        assertThat(shards().owners()).allMatch(owners -> zonesOf(owners).size() == 2);
+        Map<String, Long> held = shards().owners().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(
+                        id -> id,
+                        Collectors.summingLong(_ -> bytes / shards().owners().size())));
+        assertThat(reads().readers()).containsAll(held.keySet());
+        assertThat(held.values()).allMatch(own -> own <= 0.9 * BUDGET_BYTES);
+    }
+
+    /** For so many seconds, every node finds the table this large, and they share its lookups. */
+    private void read(int seconds, long bytes, double perSecond) {
+        long tableId = cluster.state().tables().keySet().iterator().next();
+        MirrorUsage.Table table = new MirrorUsage.Table(tableId, perSecond / cluster.nodes.size(), bytes);
+        cluster.nodes
+                .values()
+                .forEach(node -> node.link.setMirrors(new MirrorUsage(BUDGET_BYTES, false, List.of(table))));
+        cluster.run(seconds * 1_000L);
+    }
+
+    private void press(Collection<String> nodeIds, int cpuPercent, int backlogPercent) {
+        nodeIds.forEach(id -> cluster.nodes.get(id).link.setPressure(cpuPercent, backlogPercent));
+    }
+
+    private void start(int size) {
+        cluster = withDefaults(size, 300);
+    }
+
+    static Simulation withDefaults(int size, int partitions) {
+        Set<String> voters = Set.of("n0", "n1", "n2");
+        Simulation cluster = new Simulation(
+                size, size, 3, id -> voters.contains(id) ? Set.of(CONTROLLER, INGEST, QUERY) : Set.of(INGEST, QUERY));
+        cluster.setLogNodes(0);
+        Placements.createTables(cluster, partitions);
+        cluster.settle();
+        return cluster;
+    }
+
+    private Collection<Long> zonesOf(Collection<String> nodeIds) {
+        return nodeIds.stream()
+                .collect(
+                        Collectors.groupingBy(id -> cluster.nodes.get(id).member.zone(), Collectors.counting()))
+                .values();
+    }
+
+    private List<String> ring() {
+        return cluster.state().ring();
+    }
+
+    private ReadPlacement reads() {
+        return cluster.state().cluster().reads();
+    }
+
+    private ReadPlacement.Shards shards() {
+        return reads().tables().getFirst();
+    }
+}
