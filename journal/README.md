@@ -137,6 +137,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [one-core-nodes](one-core-nodes.md) | What stops a large cluster of small machines |
 | [few-log-nodes](few-log-nodes.md) | Keeping the logs on as many nodes as the load needs |
 | [small-machines](small-machines.md) | The JVM's settings for small machines |
+| [feature-level](feature-level.md) | One level for messages and stored formats, and how a test notices a change |
 
 ## Interfaces and security
 
