@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.spi.node.Peers;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Copy implements Holding {
     private static final long CALL_MILLIS = 3_000;
+    private static final long RETRY_MILLIS = 250;
+
+    /** The last donor is asked again for this long while it is slow or busy, as after a failover. A scan would make that worse. */
+    private static final long PATIENCE_MILLIS = 5_000;
 
     /** What a donor had, at these positions. */
     record Copied(RowsByKey rows, long[] positions, long since) {}
@@ -31,6 +36,7 @@ final class Copy implements Holding {
     private final @Nullable String builder;
     private final long roomBytes;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private long patienceMillis = PATIENCE_MILLIS;
     private RowsByKey rows;
     private Changes.Place place = Changes.Place.START;
 
@@ -76,21 +82,29 @@ final class Copy implements Holding {
                             MirrorProtocol.COPY,
                             new MirrorProtocol.Copying(wanted, place, donor.equals(builder)),
                             CALL_MILLIS)
-                    .whenCompleteAsync((reply, _) -> hear(reply), loop);
+                    .whenCompleteAsync(this::hear, loop);
         }
     }
 
-    private void hear(MirrorProtocol.@Nullable Given reply) {
+    private void hear(MirrorProtocol.@Nullable Given reply, @Nullable Throwable failure) {
         MirrorProtocol.Step step = reply == null ? null : reply.step();
         try {
             if (step != null) {
                 take(step);
                 return;
             }
-            donors.remove();
+            ErrorCode code =
+                    failure == null ? null : TidewaterException.from(failure).code();
+            boolean mayHaveRows = code == ErrorCode.TIMEOUT || code == ErrorCode.OVERLOADED;
             rows = new RowsByKey(wanted.topic().layout);
             place = Changes.Place.START;
-            ask(reply == null ? 0 : reply.restMillis());
+            if (mayHaveRows && donors.size() == 1 && patienceMillis > 0) {
+                patienceMillis -= code == ErrorCode.TIMEOUT ? CALL_MILLIS : RETRY_MILLIS;
+                loop.schedule(() -> ask(0), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            } else {
+                donors.remove();
+                ask(reply == null ? 0 : reply.restMillis());
+            }
         } catch (RuntimeException e) {
             end(TidewaterException.from(e));
         }

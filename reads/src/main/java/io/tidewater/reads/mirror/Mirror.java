@@ -164,12 +164,14 @@ final class Mirror implements Holding {
         return inRound && Math.min(nowNanos - beganNanos, nowNanos - puller.heardNanos()) >= CUT_OFF_NANOS;
     }
 
-    /** The next step of another node's copy. Null if that cannot go on from its place. */
-    MirrorProtocol.@Nullable Step stepAfter(String node, Changes.Place place) {
+    /** The next step of another node's copy. If this throws, the copy may start again later. */
+    MirrorProtocol.Step stepAfter(String node, Changes.Place place) {
         Changes.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
-        return update == null
-                ? null
-                : new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
+        if (update == null) {
+            throw new TidewaterException(
+                    ErrorCode.OVERLOADED, "The mirror has too many copies, or this one is too far behind");
+        }
+        return new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
     }
 
     /** Keeps up, and frees a few of the rows before a time that no read has lately gone below. */

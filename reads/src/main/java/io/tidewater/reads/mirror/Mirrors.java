@@ -293,7 +293,7 @@ final class Mirrors {
         if (failure.code() == ErrorCode.INTERNAL) {
             LOG.warn("A mirror of table {} has failed", topic.subject.tableId(), failure);
         } else {
-            LOG.debug("A mirror of table {} has ended: {}", topic.subject.tableId(), failure.getMessage());
+            LOG.info("A mirror of table {} has ended: {}", topic.subject.tableId(), failure.getMessage());
         }
         slot.demand.endAttempt(Threads.nowMillis(), failure.code() == ErrorCode.TOO_LARGE);
     }
