@@ -16,6 +16,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Manifests;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.task.SpareTime;
+import io.tidewater.spi.cluster.SpareNodes;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
@@ -43,6 +44,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     /** While some durable rows are not saved, every node asks this often for news of the manifest. */
     private static final long REFRESH_MILLIS = 5_000;
+
+    /** The same for a spare node that has no pieces to save. A read that finds its manifest old fetches the new one. */
+    private static final long SPARE_REFRESH_MILLIS = 30_000;
 
     private static final int REFRESHES_PER_PATIENCE = 8;
 
@@ -80,6 +84,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Task collecting;
 
     private volatile boolean isCommitter;
+    private volatile long restMillis;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
     private volatile List<Loan> heardLoans = List.of();
 
@@ -275,6 +280,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         if (state.follow(placement.assignments(), incarnation)) {
             borrowing.wake();
         }
+        if (restMillis > 0 && !isSpare(placement)) {
+            refreshing.wake();
+        }
         boolean wasCommitter = isCommitter;
         isCommitter = placement.committer().equals(self);
         if (isCommitter && !wasCommitter) {
@@ -290,7 +298,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     /** More rows are durable, or the retention floor has risen. */
     public void catalogChanged() {
-        refreshing.wake();
+        refreshing.wakeAfter(restMillis);
         saving.wake();
         merging.wake();
     }
@@ -352,7 +360,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         PositionRanges unsaved = durable == null
                 ? PositionRanges.EMPTY
                 : PositionRanges.between(state.manifest().boundary(), durable);
-        return unsaved.isEmpty() ? Task.SLEEP : keeper.patienceMillis(unsaved) / REFRESHES_PER_PATIENCE;
+        TablePlacement placement = parts.cluster().state().tables().get(id.tableId());
+        restMillis = placement != null && isSpare(placement) ? SPARE_REFRESH_MILLIS : 0;
+        return unsaved.isEmpty()
+                ? Task.SLEEP
+                : Math.max(restMillis, keeper.patienceMillis(unsaved) / REFRESHES_PER_PATIENCE);
+    }
+
+    private boolean isSpare(TablePlacement placement) {
+        return state.links().isEmpty()
+                && SpareNodes.isSpare(
+                        parts.node().nodeId(), placement, parts.cluster().state());
     }
 
     public Manifest commit(Edit edit) {

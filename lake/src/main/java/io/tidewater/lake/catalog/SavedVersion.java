@@ -23,6 +23,7 @@ public final class SavedVersion {
     private static final String FOLDER = "catalog";
     private static final String NUMBERS = "seen";
     private static final long INTERVAL_MILLIS = 10_000;
+    private static final long SPARE_INTERVAL_MILLIS = 60_000;
 
     /**
      * @param manifests by key, the entries of those that were in memory
@@ -39,6 +40,7 @@ public final class SavedVersion {
     private int unsavedManifests;
     private long dueMillis = Threads.nowMillis();
     private boolean deleted;
+    private boolean spare;
 
     SavedVersion(Path nodeDirectory, long tableId, long incarnation) {
         this.incarnation = incarnation;
@@ -89,7 +91,7 @@ public final class SavedVersion {
             return false;
         }
         unsavedManifests = missing;
-        dueMillis = Threads.nowMillis() + INTERVAL_MILLIS;
+        dueMillis = Threads.nowMillis() + (spare ? SPARE_INTERVAL_MILLIS : INTERVAL_MILLIS);
         savedVersion = known.version();
         savedFloorCount = floorCount;
         file.write(new Content(known.root(), known.newsSince(null).entries(null, _ -> null), incarnation));
@@ -109,6 +111,11 @@ public final class SavedVersion {
         } catch (IOException e) {
             Trouble.report("Saving " + numberFile, e);
         }
+    }
+
+    /** A spare node saves seldom. After a restart it hears of the later versions that others have saved. */
+    synchronized void setSpare(boolean isSpare) {
+        spare = isSpare;
     }
 
     /** Gives the catalog the saved version, if there is one. Another incarnation's may have rows that a restore has lost. */

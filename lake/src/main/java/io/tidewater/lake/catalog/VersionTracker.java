@@ -8,6 +8,7 @@ import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.SpareNodes;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.task.Task;
@@ -131,13 +132,9 @@ public final class VersionTracker implements AutoCloseable {
                 .toList();
         int place = others.indexOf(self);
         int parent = place / FAN_OUT - 1;
-        List<String> readers = state.reads().readers();
-        boolean isSpare = !readers.isEmpty()
-                && place >= 0
+        boolean isSpare = place >= 0
                 && (place + 1) * FAN_OUT >= others.size()
-                && !readers.contains(self)
-                && state.table(tableId).assignments().stream()
-                        .noneMatch(assignment -> assignment.replicas().contains(self));
+                && SpareNodes.isSpare(self, state.table(tableId), state);
         return new Sources(
                 parent < 0 ? committer : others.get(parent), committer, others, isSpare, new CompletableFuture<>());
     }
@@ -224,6 +221,7 @@ public final class VersionTracker implements AutoCloseable {
     /** Older versions let a query of recent time do without files, so they must outlive a restart too. */
     private synchronized void save(KnownVersion known, boolean now) {
         seen.note(known.root());
+        saved.setSpare(sources.isSpare());
         if (saved.save(known, now) && recalled) {
             history.write(catalog.history(tableId));
         }
