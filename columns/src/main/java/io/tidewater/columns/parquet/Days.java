@@ -4,26 +4,21 @@ import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ParquetFiles;
-import io.tidewater.spi.log.HotBatch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The days that get files of their own in one merge or seal. */
+/** The days that get files of their own in one merge. */
 final class Days {
     /** Stands for the day of a row without a time, beyond the range of real ones. */
     static final long NONE = ParquetFiles.OTHER_DAYS - 1L;
 
     private static final long MICROS_PER_DAY = 86_400_000_000L;
-
-    private static final int MAX_SEALED_DAYS = 40;
 
     /** Days that lie less than this far apart never share a slot. */
     private static final int SLOTS = 512;
@@ -59,24 +54,6 @@ final class Days {
                 tally.heavyDays(slices.stream().mapToLong(Slice::rowCount).sum());
         return new Days(LongStream.concat(LongStream.of(NONE, ParquetFiles.OTHER_DAYS), heavy.sorted())
                 .toArray());
-    }
-
-    /** For a seal: each day that a sample finds many rows in is filed by itself, and all others under {@link #NONE}. */
-    static LongUnaryOperator filingOf(List<HotBatch> batches, Column time) {
-        long rowCount = batches.stream().mapToLong(HotBatch::rowCount).sum();
-        long leastRows = Math.max(ParquetFiles.MIN_ROWS_PER_DAY, rowCount / MAX_SEALED_DAYS);
-        Values times = HotLoader.sample(batches, time);
-        long[] slotDays = new long[SLOTS];
-        Arrays.fill(slotDays, NONE);
-        IntStream.range(0, times.size)
-                .mapToObj(row -> of(times, row))
-                .collect(Collectors.groupingBy(day -> day, Collectors.counting()))
-                .forEach((day, samples) -> {
-                    if (day != NONE && samples * rowCount >= leastRows * times.size) {
-                        slotDays[slotOf(day)] = day;
-                    }
-                });
-        return day -> slotDays[slotOf(day)] == day ? day : NONE;
     }
 
     private static final class Tally {

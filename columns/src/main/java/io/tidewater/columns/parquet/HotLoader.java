@@ -9,39 +9,20 @@ import io.tidewater.spi.log.HotBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
-import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
-/** Loads the columns of some hot rows, which may be only a few of each batch. One thread uses it. */
+/** Loads the columns of some hot rows. One thread uses it. */
 final class HotLoader implements Slice.Loader {
     /** So many batches are read ahead at a time. */
     private static final int AHEAD = 32;
 
     private static final int LINE_BYTES = 64;
-    private static final int SAMPLE_ROWS = 4_096;
-    private static final int MAX_SAMPLED_BYTES = 512;
 
     /** Beyond this, the processor sees a stream and reads ahead by itself. */
     private static final int AHEAD_BYTES = 8 * LINE_BYTES;
 
-    /**
-     * Those rows of a batch that are in one of the {@link KeyRanges}.
-     *
-     * @param ranges that of each of its rows, or null if all are in this one
-     */
-    record Part(HotBatch rows, byte @Nullable [] ranges, int range, int count) {
-        static Part whole(HotBatch rows) {
-            return new Part(rows, null, 0, rows.rowCount());
-        }
-    }
-
     private final FileColumns columns;
     private final HotBatch[] batches;
 
-    /** By batch, where its rows start in {@link #picks}. One that is taken whole has none there. */
-    private final int[] starts;
-
-    private final int[] picks;
     private final long[] aheadFrom = new long[AHEAD];
     private final long[] aheadTo = new long[AHEAD];
     private int likelyIndex;
@@ -49,56 +30,9 @@ final class HotLoader implements Slice.Loader {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
     private int readAhead;
 
-    HotLoader(List<Part> parts, FileColumns columns) {
+    HotLoader(List<HotBatch> batches, FileColumns columns) {
         this.columns = columns;
-        batches = parts.stream().map(Part::rows).toArray(HotBatch[]::new);
-        starts = new int[batches.length + 1];
-        picks = new int
-                [1
-                        + parts.stream()
-                                .mapToInt(part -> part.ranges() == null ? 0 : part.count())
-                                .sum()];
-        for (int at = 0; at < batches.length; at++) {
-            Part part = parts.get(at);
-            byte[] ranges = part.ranges();
-            starts[at + 1] = ranges == null
-                    ? starts[at]
-                    : pick(ranges, part.range(), part.rows().fromRow(), starts[at]);
-        }
-    }
-
-    static HotLoader ofWhole(List<HotBatch> batches, FileColumns columns) {
-        return new HotLoader(batches.stream().map(Part::whole).toList(), columns);
-    }
-
-    /** A column's values in a few thousand rows, drawn at random. Long ones are left out. */
-    static Values sample(List<HotBatch> batches, Column column) {
-        Values values = new Values(false).reset(column.type());
-        long rowCount = batches.stream().mapToLong(HotBatch::rowCount).sum();
-        SplittableRandom random = new SplittableRandom(rowCount);
-        long meanGap = Math.ceilDiv(rowCount, SAMPLE_ROWS);
-        long next = 0;
-        for (HotBatch rows : batches) {
-            for (; next < rows.rowCount(); next += random.nextLong(1, 2 * meanGap)) {
-                int row = rows.fromRow() + (int) next;
-                int index = column.type().widthBytes() == 0 ? rows.batch().indexOf(column.fieldId()) : -1;
-                if (index < 0 || rows.batch().column(index).sliceAt(row).byteSize() <= MAX_SAMPLED_BYTES) {
-                    values.add(column.fieldId(), rows.withRows(row, row + 1));
-                }
-            }
-            next -= rows.rowCount();
-        }
-        return values;
-    }
-
-    /** Without a branch, which would be guessed wrong for many rows. */
-    private int pick(byte[] ranges, int range, int fromRow, int start) {
-        int end = start;
-        for (int row = 0; row < ranges.length; row++) {
-            picks[end] = fromRow + row;
-            end += ((ranges[row] ^ range) - 1) >>> 31;
-        }
-        return end;
+        this.batches = batches.toArray(HotBatch[]::new);
     }
 
     /** Each batch is one part. */
@@ -110,13 +44,10 @@ final class HotLoader implements Slice.Loader {
                 readAhead(fieldId, at, Math.min(batches.length, at + AHEAD));
             }
             HotBatch rows = batches[at];
-            int picked = starts[at + 1] - starts[at];
             if (isDropped && !holdsValidValues(rows, fieldId, into)) {
-                into.addNulls(picked == 0 ? rows.rowCount() : picked);
-            } else if (picked == 0) {
-                into.add(fieldId, rows);
+                into.addNulls(rows.rowCount());
             } else {
-                into.add(fieldId, rows, picks, starts[at], picked);
+                into.add(fieldId, rows);
             }
             afterPart.run();
         }

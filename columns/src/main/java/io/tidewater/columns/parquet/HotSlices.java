@@ -1,18 +1,13 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.parquet.HotLoader.Part;
-import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Cuts the rows of a seal into slices. */
 final class HotSlices {
@@ -27,13 +22,17 @@ final class HotSlices {
 
     private static final int PIECE_ROWS = 1 << 16;
 
-    /** A piece takes at most this share of a slice, and ranges of keys leave as much room for what the sample got wrong. */
+    /** A piece takes at most this share of a slice. */
     private static final int SLACK_DIVISOR = 8;
 
     /** Some rows of a batch. Each is guessed to encode to {@code cellBytes}, and its texts. */
     private record Piece(HotBatch rows, int cellBytes, long textBytes) {
-        long heapBytes(int rowCount, long textBytes) {
-            return (long) (ROW_BYTES + cellBytes) * rowCount + (1 + TEXT_COPIES) * textBytes;
+        long encodedBytes() {
+            return (long) cellBytes * rows.rowCount() + textBytes;
+        }
+
+        long heapBytes() {
+            return encodedBytes() + (long) ROW_BYTES * rows.rowCount() + TEXT_COPIES * textBytes;
         }
     }
 
@@ -67,15 +66,9 @@ final class HotSlices {
         }
     }
 
-    /**
-     * Each slice takes at most {@code maxBytes} of heap, unless it is one row.
-     *
-     * @param byKey whether they are to be ranges of keys. That takes a pass over the batches for each, unless batches lie within them
-     */
-    static List<Slice> of(List<HotBatch> batches, FileColumns columns, long maxBytes, boolean byKey) {
-        HotSlices slices = new HotSlices(batches, columns, maxBytes);
-        Column key = columns.table().keyColumn().or(columns.table()::timeColumn).orElse(null);
-        return byKey && key != null && slices.totalBytes > maxBytes ? slices.cutByKey(key) : slices.cutInTurn();
+    /** Each slice takes at most {@code maxBytes} of heap, unless it is one row. */
+    static List<Slice> of(List<HotBatch> batches, FileColumns columns, long maxBytes) {
+        return new HotSlices(batches, columns, maxBytes).cut();
     }
 
     private void add(HotBatch rows, int cellBytes) {
@@ -84,7 +77,7 @@ final class HotSlices {
             textBytes += text.intAt(rows.toRow()) - text.intAt(rows.fromRow());
         }
         Piece piece = new Piece(rows, cellBytes, textBytes);
-        long bytes = piece.heapBytes(rows.rowCount(), textBytes);
+        long bytes = piece.heapBytes();
         if (rows.rowCount() > PIECE_ROWS || (rows.rowCount() > 1 && bytes > maxBytes / SLACK_DIVISOR)) {
             int middle = (rows.fromRow() + rows.toRow()) >>> 1;
             add(rows.withRows(rows.fromRow(), middle), cellBytes);
@@ -105,52 +98,28 @@ final class HotSlices {
                         .toList();
     }
 
-    private List<Slice> cutInTurn() {
-        Filling filling = new Filling(Slice.evenLimit(totalBytes, maxBytes));
-        pieces.forEach(piece -> filling.add(piece, Part.whole(piece.rows()), piece.textBytes()));
-        return filling.finish();
+    private List<Slice> cut() {
+        long limitBytes = Slice.evenLimit(totalBytes, maxBytes);
+        List<Slice> slices = new ArrayList<>();
+        for (int start = 0, end = 0; start < pieces.size(); start = end) {
+            long bytes = 0;
+            do {
+                bytes += pieces.get(end++).heapBytes();
+            } while (end < pieces.size() && bytes + pieces.get(end).heapBytes() <= limitBytes);
+            slices.add(sliceOf(pieces.subList(start, end), bytes));
+        }
+        return slices;
     }
 
-    /** A range that turns out too large becomes several slices. */
-    private List<Slice> cutByKey(Column key) {
-        List<HotBatch> batches = pieces.stream().map(Piece::rows).toList();
-        int count = Math.clamp(Math.ceilDiv(totalBytes, maxBytes - maxBytes / SLACK_DIVISOR), 1, KeyRanges.MAX_COUNT);
-        KeyRanges ranges = new KeyRanges(batches, key, count);
-        List<Filling> fillings =
-                Stream.generate(() -> new Filling(maxBytes)).limit(count).toList();
-        Values keys = new Values(false).reset(key.type());
-        byte[] found = new byte[PIECE_ROWS];
-        Iterator<Piece> next = pieces.iterator();
-        HotLoader.ofWhole(batches, columns).load(key.fieldId(), keys, () -> {
-            Piece piece = next.next();
-            ranges.find(keys, found);
-            if (Arrays.equals(found, 0, keys.size - 1, found, 1, keys.size)) {
-                fillings.get(found[0]).add(piece, Part.whole(piece.rows()), piece.textBytes());
-            } else {
-                share(piece, Arrays.copyOf(found, keys.size), fillings);
-            }
-            keys.reset(key.type());
-        });
-        return fillings.stream().flatMap(filling -> filling.finish().stream()).toList();
-    }
-
-    private void share(Piece piece, byte[] ofRows, List<Filling> fillings) {
-        int[] counts = new int[fillings.size()];
-        long[] textBytes = new long[fillings.size()];
-        for (byte range : ofRows) {
-            counts[range]++;
-        }
-        int first = piece.rows().fromRow();
-        for (ColumnVector text : textsOf(piece.rows().batch())) {
-            for (int row = 0; row < ofRows.length; row++) {
-                textBytes[ofRows[row]] += text.intAt(first + row + 1) - text.intAt(first + row);
-            }
-        }
-        for (int range = 0; range < counts.length; range++) {
-            if (counts[range] > 0) {
-                fillings.get(range).add(piece, new Part(piece.rows(), ofRows, range, counts[range]), textBytes[range]);
-            }
-        }
+    private Slice sliceOf(List<Piece> some, long heapBytes) {
+        List<HotBatch> batches = some.stream().map(Piece::rows).toList();
+        long encodedBytes = some.stream().mapToLong(Piece::encodedBytes).sum();
+        long copiedBytes = batches.stream().anyMatch(TinyBatches::isTiny) ? Math.min(3 * encodedBytes, maxBytes) : 0;
+        return new Slice(
+                batches.stream().mapToInt(HotBatch::rowCount).sum(),
+                encodedBytes,
+                heapBytes + copiedBytes,
+                () -> joined(batches, copiedBytes));
     }
 
     private Slice.Loader joined(List<HotBatch> batches, long copiedBytes) {
@@ -158,57 +127,8 @@ final class HotSlices {
                 .filter(column -> columns.filled().get(column.fieldId())
                         && !columns.dropped().get(column.fieldId()))
                 .toList();
-        HotLoader joined = HotLoader.ofWhole(TinyBatches.join(batches, present, copiedBytes), columns);
-        return (fieldId, into, afterPart) -> (columns.dropped().get(fieldId)
-                        ? HotLoader.ofWhole(batches, columns)
-                        : joined)
+        HotLoader joined = new HotLoader(TinyBatches.join(batches, present, copiedBytes), columns);
+        return (fieldId, into, afterPart) -> (columns.dropped().get(fieldId) ? new HotLoader(batches, columns) : joined)
                 .load(fieldId, into, afterPart);
-    }
-
-    /** Slices that are filled one after another. */
-    private final class Filling {
-        private final long limitBytes;
-        private final List<Slice> slices = new ArrayList<>();
-        private List<Part> parts = new ArrayList<>();
-        private int rowCount;
-        private long encodedBytes;
-        private long heapBytes;
-
-        Filling(long limitBytes) {
-            this.limitBytes = limitBytes;
-        }
-
-        void add(Piece piece, Part part, long textBytes) {
-            long bytes = piece.heapBytes(part.count(), textBytes);
-            if (heapBytes + bytes > limitBytes) {
-                endSlice();
-            }
-            parts.add(part);
-            rowCount += part.count();
-            encodedBytes += (long) piece.cellBytes() * part.count() + textBytes;
-            heapBytes += bytes;
-        }
-
-        List<Slice> finish() {
-            endSlice();
-            return slices;
-        }
-
-        private void endSlice() {
-            List<Part> taken = parts;
-            if (taken.stream().anyMatch(part -> part.ranges() != null)) {
-                slices.add(new Slice(rowCount, encodedBytes, heapBytes, () -> new HotLoader(taken, columns)));
-            } else if (!taken.isEmpty()) {
-                List<HotBatch> batches = taken.stream().map(Part::rows).toList();
-                long copiedBytes =
-                        batches.stream().anyMatch(TinyBatches::isTiny) ? Math.min(3 * encodedBytes, maxBytes) : 0;
-                slices.add(
-                        new Slice(rowCount, encodedBytes, heapBytes + copiedBytes, () -> joined(batches, copiedBytes)));
-            }
-            parts = new ArrayList<>();
-            rowCount = 0;
-            encodedBytes = 0;
-            heapBytes = 0;
-        }
     }
 }

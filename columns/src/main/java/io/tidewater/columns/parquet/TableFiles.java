@@ -35,14 +35,16 @@ import org.jspecify.annotations.Nullable;
  * whatever the number and shape of the rows.
  */
 public final class TableFiles implements ParquetFiles {
+    private static final long NO_TIME = Long.MIN_VALUE;
     private static final long RECENT_MILLIS = 600_000;
+    private static final long MIN_BACKFILL_ROWS = 2 * MIN_ROWS_PER_DAY;
     private static final long MAX_SLICE_BYTES = 192 << 20;
 
     /** An open file keeps about a quarter of this for each chunk that it has written. */
     private static final int SLICE_BYTES_PER_OPEN_CHUNK = 2_048;
 
     /**
-     * What a larger merge, or a seal by day, writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
+     * What a larger merge, or the seal of a backfill, writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
      * would wait behind them. Other files are mostly merged and deleted before the kernel has written them.
      */
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
@@ -80,27 +82,27 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(table, rows, null, false, null).getFirst();
+        return seal(table, rows, null, null).getFirst();
     }
 
     @Override
-    public List<Written> sealByDay(TableDefinition table, HotRows rows, boolean inOneOrder) {
-        return seal(
-                table,
-                rows,
-                table.timeColumn()
-                        .map(time -> Days.filingOf(rows.batches(), time))
-                        .orElse(null),
-                inOneOrder,
-                pacer);
+    public List<Written> sealTodayApart(TableDefinition table, HotRows rows) {
+        long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
+        long yesterdayMicros = TimeUnit.DAYS.toMicros(today - 1);
+        long oldRows = rows.batches().stream()
+                .filter(batch -> {
+                    long micros = firstMicrosOf(batch, table.timeFieldId());
+                    return micros != NO_TIME && micros < yesterdayMicros;
+                })
+                .mapToLong(HotBatch::rowCount)
+                .sum();
+        return oldRows < MIN_BACKFILL_ROWS
+                ? List.of(seal(table, rows))
+                : seal(table, rows, day -> day == today ? day : Days.NONE, pacer);
     }
 
     private List<Written> seal(
-            TableDefinition table,
-            HotRows rows,
-            @Nullable LongUnaryOperator filing,
-            boolean inOneOrder,
-            @Nullable BulkPacer paced) {
+            TableDefinition table, HotRows rows, @Nullable LongUnaryOperator filing, @Nullable BulkPacer paced) {
         List<HotBatch> batches = rows.batches();
         FileColumns columns = FileColumns.of(
                 table,
@@ -112,9 +114,9 @@ public final class TableFiles implements ParquetFiles {
         long maxBytes = sliceBytes * 3 / 4;
         List<Slice> slices = new ArrayList<>();
         batches.stream()
-                .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
+                .collect(Collectors.partitioningBy(batch -> firstMicrosOf(batch, table.timeFieldId()) > sinceMicros))
                 .values()
-                .forEach(some -> slices.addAll(HotSlices.of(some, columns, maxBytes, inOneOrder)));
+                .forEach(some -> slices.addAll(HotSlices.of(some, columns, maxBytes)));
         try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, paced)) {
             Plan plan = new Plan(columns, Floors.NONE, filing, sliceBytes);
             return write(plan, slices, file, pool::forSeal, sealSpaces, null);
@@ -236,13 +238,17 @@ public final class TableFiles implements ParquetFiles {
         return fields;
     }
 
-    private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
+    /** The time of a batch's first row, or {@link #NO_TIME}. */
+    private static long firstMicrosOf(HotBatch rows, int timeFieldId) {
         int index = rows.batch().indexOf(timeFieldId);
-        if (index < 0 || rows.rowCount() == 0) {
-            return false;
+        ColumnVector times =
+                index < 0 || rows.rowCount() == 0 ? null : rows.batch().column(index);
+        if (times == null || times.isNull(rows.fromRow())) {
+            return NO_TIME;
         }
-        ColumnVector times = rows.batch().column(index);
-        return times.type().widthBytes() == 8 && times.longAt(rows.fromRow()) > micros;
+        return times.type().widthBytes() == Long.BYTES
+                ? times.longAt(rows.fromRow())
+                : TimeUnit.DAYS.toMicros(times.intAt(rows.fromRow()));
     }
 
     private static List<Written> write(

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Shares one node's partitions of a table between two chains of seals. The <em>hurried</em> one has those that someone has lately
- * waited for, and makes small files at once. The <em>bulk</em> has the rest, and makes files that are large enough to stay. It does no
+ * waited for, and makes small files at once. The <em>bulk</em> has the rest, and makes full-sized ones. It does no
  * I/O and reads no clock. One thread owns it.
  *
  * <p>Neither chain takes from a partition of which the other has a seal in flight, so they can be committed in any order.
@@ -50,7 +50,6 @@ public final class SealChains {
         this.hurried = new SealQueue(settings, nowMillis);
         this.bulk = new SealQueue(settings, nowMillis);
         this.lastNewMillis = nowMillis - settings.sealIntervalMillis();
-        hurried.limitTo(settings.quickSealBytes());
     }
 
     /** The hurried one comes first. */

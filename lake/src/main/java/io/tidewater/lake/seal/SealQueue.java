@@ -85,19 +85,12 @@ public final class SealQueue {
     private long pausedUntilMillis;
     private long dueMillis;
     private long takeBytes;
-    private long maxBytes;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
         this.lastTakeMillis = nowMillis - PROBE_MILLIS;
         this.pausedUntilMillis = nowMillis;
         this.takeBytes = settings.sealMaxBytes();
-        this.maxBytes = settings.sealMaxBytes();
-    }
-
-    /** Sets the size at which a seal is due, and cut short. */
-    void limitTo(long bytes) {
-        maxBytes = bytes;
     }
 
     /**
@@ -105,7 +98,7 @@ public final class SealQueue {
      * a smaller file, and only seals empty the log.
      */
     public long takeBytes() {
-        return Math.min(takeBytes, maxBytes);
+        return takeBytes;
     }
 
     /** Someone waits for the rows that are replicated now. */
@@ -164,7 +157,7 @@ public final class SealQueue {
         // Under pressure, a table with a small share of the backlog would only make tiny files.
         boolean relieves =
                 waitingBytes >= load.nodeBytes() / MAX_IN_FLIGHT || (seals.isEmpty() && restMillis >= PROBE_MILLIS);
-        if (hasRest || waitingBytes >= maxBytes || (load.pressure() >= PRESSURE && relieves)) {
+        if (hasRest || waitingBytes >= settings.sealMaxBytes() || (load.pressure() >= PRESSURE && relieves)) {
             return true;
         }
         if (waitingBytes >= settings.trickleBytes()) {
@@ -206,7 +199,9 @@ public final class SealQueue {
     long taken(List<Change.Span> spans, long bytes, boolean isCutShort, long nowMillis) {
         lastTakeMillis = nowMillis;
         // What is left may never reach the size at which it would be due, or may have waited its time already.
-        hasRest = isCutShort && (bytes < maxBytes / 2 || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis());
+        hasRest = isCutShort
+                && (bytes < settings.sealMaxBytes() / 2
+                        || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis());
         rowsSinceMillis = NEVER;
         urgent &= isCutShort;
         if (!spans.isEmpty()) {

@@ -56,20 +56,13 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
-    enum Form {
-        ONE_FILE,
-        BY_DAY,
-        /** By day, and sorted as a merge would leave it. */
-        FINAL
-    }
-
     private record Lane(Threads encoders, Semaphore places) {
         Lane(String name, int encoderCount) {
             this(Threads.platform(name, encoderCount), new Semaphore(encoderCount + 1, true));
         }
     }
 
-    /** A bulk seal takes seconds, so hurried ones do not wait behind those. */
+    /** A bulk seal can take a second, so hurried ones do not wait behind those. */
     private final Lane hurried;
 
     private final Lane bulk;
@@ -111,13 +104,12 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
-    /** Writes the rows to local files, if there are any. Then it closes them and the place, whatever the outcome. */
+    /** Writes the rows to local files, if there are any: to one if it is to be quick. Then it closes them and the place, whatever the outcome. */
     CompletableFuture<List<ParquetFiles.Written>> encode(
-            TableDefinition table, HotRows hot, Form form, @Nullable Place place) {
+            TableDefinition table, HotRows hot, boolean isQuick, @Nullable Place place) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        Supplier<List<ParquetFiles.Written>> seal = () -> form == Form.ONE_FILE
-                ? List.of(parquet.seal(table, hot))
-                : parquet.sealByDay(table, hot, form == Form.FINAL);
+        Supplier<List<ParquetFiles.Written>> seal =
+                () -> isQuick ? List.of(parquet.seal(table, hot)) : parquet.sealTodayApart(table, hot);
         CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
                 ? CompletableFuture.completedFuture(List.of())
                 : Objects.requireNonNull(place).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
@@ -156,15 +148,9 @@ public final class SealWriter implements AutoCloseable {
      * @param trouble hears of each failed upload that is tried again
      */
     DataFile store(
-            long tableId,
-            ParquetFiles.Written written,
-            Form form,
-            int level,
-            LongSupplier basis,
-            BooleanSupplier wanted,
-            Trouble trouble) {
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
         try {
-            DataFile file = upload(tableId, written, form, level, basis, wanted, trouble);
+            DataFile file = upload(tableId, written, basis, wanted, trouble);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -180,18 +166,10 @@ public final class SealWriter implements AutoCloseable {
     }
 
     private DataFile upload(
-            long tableId,
-            ParquetFiles.Written written,
-            Form form,
-            int level,
-            LongSupplier basis,
-            BooleanSupplier wanted,
-            Trouble trouble) {
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
         ObjectStore.Priority priority =
-                written.sizeBytes() <= (form == Form.ONE_FILE ? URGENT_QUICK_BYTES : RunningUploads.URGENT_BYTES)
-                        ? ObjectStore.Priority.URGENT
-                        : ObjectStore.Priority.BACKLOG;
-        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), level, written, priority);
+                written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
         while (true) {
             try {
                 return uploads.run(tableId, written.sizeBytes(), upload);

@@ -12,12 +12,10 @@ import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.seal.SealWriter.Form;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -46,7 +44,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +56,6 @@ public final class TableSealer implements AutoCloseable {
 
     /** Nothing wakes a resting sealer when other tables fill the log, so it looks this often. */
     private static final long MAX_REST_MILLIS = 5_000;
-
-    /** Of one seal's files. */
-    private static final int UPLOADS_AT_ONCE = 3;
 
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
@@ -123,9 +117,6 @@ public final class TableSealer implements AutoCloseable {
 
     /** Only the task writes it. */
     private volatile Change.@Nullable Span gap;
-
-    /** The largest file of the last large seal, for each byte that the seal took. */
-    private volatile double fileShare = 0.5;
 
     private final List<Chain> both;
 
@@ -259,14 +250,7 @@ public final class TableSealer implements AutoCloseable {
         watchUploads(queue);
         queue.toSend(Threads.nowMillis()).forEach(attempt -> send(queue, attempt, latest.committer()));
         SealQueue.Load load = load(state, chains.backlogOf(queue));
-        // A large seal would be slow to relieve the log, and could hardly get through to a slow store.
-        boolean isQuick = chain.isHurried
-                || load.pressure() >= SealQueue.PRESSURE
-                || services.writer().isBehind();
-        queue.limitTo(
-                isQuick
-                        ? services.settings().quickSealBytes()
-                        : services.settings().sealMaxBytes());
+        boolean isQuick = chain.isHurried || load.pressure() >= SealQueue.PRESSURE;
         // The ID is random, so different tables take their turns at different times.
         queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
@@ -429,23 +413,8 @@ public final class TableSealer implements AutoCloseable {
         long sealId = chains.taken(queue, spans, bytes, unsealed.isCutShort(), Threads.nowMillis());
         chain.bases.put(sealId, knownVersion());
         revision = latest.definition().revision();
-        write(chain, sealId, latest.definition(), unsealed, bytes, formOf(bytes, isQuick, state));
+        write(chain, sealId, latest.definition(), unsealed, isQuick);
         return true;
-    }
-
-    private Form formOf(long bytes, boolean isQuick, ClusterState state) {
-        LakeSettings settings = services.settings();
-        // Frequent files stay unsplit, since only those count toward the limit on unmerged ones.
-        if (isQuick || bytes < settings.quickSealBytes() * 5 / 4) {
-            return Form.ONE_FILE;
-        }
-        // Scans of merged files pass over a writer that takes no queries, and so would miss its cache.
-        Member self = state.members().get(services.node().nodeId());
-        boolean mayStay = settings.compactionEnabled()
-                && self != null
-                && self.roles().contains(Member.Role.QUERY)
-                && bytes * fileShare >= settings.settledBytes();
-        return mayStay ? Form.FINAL : Form.BY_DAY;
     }
 
     private static long sizeBytes(HotBatch hot) {
@@ -455,25 +424,16 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Only the deltas' bytes outlast the encoding, since the upload may wait out an outage. */
-    private void write(Chain chain, long sealId, TableDefinition table, Unsealed unsealed, long bytes, Form form) {
+    private void write(Chain chain, long sealId, TableDefinition table, Unsealed unsealed, boolean isQuick) {
         SealQueue queue = chain.queue;
         CompletableFuture<List<ParquetFiles.Written>> encoded =
-                services.writer().encode(table, unsealed.rows(), form, chain.place);
+                services.writer().encode(table, unsealed.rows(), isQuick, chain.place);
         chain.place = null;
         List<PartitionState> deltas = unsealed.deltas();
         List<Change.Span> spans = Change.Span.of(deltas);
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
-                        (written, state) -> {
-                            if (form != Form.ONE_FILE) {
-                                fileShare = written.stream()
-                                                .mapToDouble(ParquetFiles.Written::sizeBytes)
-                                                .max()
-                                                .orElse(0)
-                                        / bytes;
-                            }
-                            return new Change.Append(spans, state, store(written, form));
-                        },
+                        (written, state) -> new Change.Append(spans, state, store(written)),
                         services.threads())
                 .whenComplete((append, failure) -> {
                     if (failure == null) {
@@ -486,23 +446,17 @@ public final class TableSealer implements AutoCloseable {
                 });
     }
 
-    private List<FileEntry> store(List<ParquetFiles.Written> written, Form form) {
+    private List<FileEntry> store(List<ParquetFiles.Written> written) {
         try {
-            return written.stream()
-                    .gather(Gatherers.mapConcurrent(UPLOADS_AT_ONCE, file -> store(file, form)))
-                    .toList();
+            return Threads.inParallel(written, this::store);
         } catch (RuntimeException e) {
             written.forEach(Uploader::discard);
             throw e;
         }
     }
 
-    /** A large file in its final form is what a merge would make of it, and gets that level. */
-    private FileEntry store(ParquetFiles.Written written, Form form) {
-        boolean isFinal =
-                form == Form.FINAL && written.sizeBytes() >= services.settings().settledBytes();
-        DataFile file = services.writer()
-                .store(tableId, written, form, isFinal ? 1 : 0, this::knownVersion, () -> !closed, uploading);
+    private FileEntry store(ParquetFiles.Written written) {
+        DataFile file = services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading);
         return new FileEntry(file, Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT), 0, 0);
     }
 

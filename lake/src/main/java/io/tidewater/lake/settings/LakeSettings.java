@@ -14,17 +14,17 @@ public record LakeSettings(
         boolean compactionEnabled,
         int fanIn,
         long targetFileBytes,
+        long maxSplitBytes,
         long graceMillis,
         long sweepIntervalMillis,
         long downNodeGraceMillis) {
     private static final long MIN_TARGET_BYTES = 1 << 20;
-    private static final long QUICK_SEAL_BYTES = 64 << 20;
+    private static final long MAX_TRICKLE_BYTES = 256 << 10;
 
-    /**
-     * At 384 MiB most rows of a fast stream skip a merge, which saves about a tenth of all CPU. But the log then cycles through three times
-     * the disk space, and writes stalled for seconds on a shared virtual disk. Raise it where the log has a fast disk of its own. See
-     * journal/seal-once.md.
-     */
+    /** A merge that splits a backfill by day reads at most this many times the target size. */
+    private static final int MAX_SPLIT_TARGETS = 16;
+
+    /** Larger seals keep more rows in the log, which then outgrows a disk's write cache. See journal/seal-once.md. */
     private static final Setting<Long> SEAL_MAX_BYTES =
             Setting.bytes("seal.max_bytes", "64MiB", "A node seals a table's rows once it leads this much of them.");
 
@@ -55,7 +55,7 @@ public record LakeSettings(
     private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target_bytes",
             "512MiB",
-            "The most that one merge reads, and at most an eighth of the file cache."
+            "The most that one merge reads, unless it splits a backfill by day. At most an eighth of the file cache."
                     + " A merged file of a quarter of this size is not merged again.");
     private static final Setting<Long> GRACE = Setting.millis(
             "gc.grace", "60s", "How long a replaced file stays when no query or outside reader is known to need it.");
@@ -100,19 +100,15 @@ public record LakeSettings(
                 settings.get(COMPACTION_ENABLED),
                 settings.get(FAN_IN),
                 Math.min(settings.get(TARGET_FILE_BYTES), Math.max(MIN_TARGET_BYTES, cacheBytes / 8)),
+                Math.min(MAX_SPLIT_TARGETS * settings.get(TARGET_FILE_BYTES), cacheBytes / 3),
                 settings.get(GRACE),
                 settings.get(SWEEP_INTERVAL),
                 settings.get(DOWN_NODE_GRACE));
     }
 
-    /** The most that a seal takes while someone waits for it, or the log or the store is in trouble. */
-    public long quickSealBytes() {
-        return Math.min(sealMaxBytes, QUICK_SEAL_BYTES);
-    }
-
     /** A node whose waiting rows of a table take less than this has a trickle. */
     public long trickleBytes() {
-        return quickSealBytes() / 256;
+        return Math.min(MAX_TRICKLE_BYTES, sealMaxBytes / 256);
     }
 
     /** All nodes seal a table's trickle together, this often. journal/quiet-tables.md has the sums. */

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class MergeWorker implements AutoCloseable {
     private static final long LARGE_ROWS = 20_000_000;
     private static final long LARGE_BYTES = 256 << 20;
+    private static final long UPLOADED_BYTES_AT_ONCE = 256 << 20;
 
     /** For each thread: one job at work, one fetching or uploading, and one waiting. */
     private static final int JOBS_PER_THREAD = 3;
@@ -131,18 +133,26 @@ public final class MergeWorker implements AutoCloseable {
             }
             List<ParquetFiles.Written> withRows =
                     written.stream().filter(file -> file.rowCount() > 0).toList();
-            List<FileEntry> outputs = Threads.inParallel(withRows, file -> {
-                int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
-                DataFile uploaded = uploader.upload(
-                        order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
-                rows.add(file.rowCount());
-                bytes.add(file.sizeBytes());
-                return new FileEntry(uploaded, day, 0, 0);
-            });
+            // Each upload may go at the pacer's least rate, so many large ones at once would not be paced at all.
+            long atOnce = UPLOADED_BYTES_AT_ONCE * withRows.size() / Math.max(1, job.bytes());
+            List<FileEntry> outputs = withRows.stream()
+                    .gather(Gatherers.windowFixed(Math.clamp(atOnce, 1, withRows.size() + 1)))
+                    .flatMap(some -> Threads.inParallel(some, file -> upload(order, level, file)).stream())
+                    .toList();
             return new Merged(outputs, null);
         } finally {
             written.forEach(Uploader::discard);
         }
+    }
+
+    private FileEntry upload(Order order, int level, ParquetFiles.Written file) {
+        MergePolicy.Job job = order.job();
+        int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
+        DataFile uploaded =
+                uploader.upload(order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
+        rows.add(file.rowCount());
+        bytes.add(file.sizeBytes());
+        return new FileEntry(uploaded, day, 0, 0);
     }
 
     /** A file that cannot be decoded was most likely damaged in the cache, so the inputs are fetched afresh, once. */

@@ -40,6 +40,7 @@ final class MergeModel {
     private final List<Running> running = new ArrayList<>();
     private final Random random = new Random(1);
     private boolean uneven;
+    private boolean todayApart;
     private int nodes = 3;
     private long nowMillis;
     private long version;
@@ -64,6 +65,12 @@ final class MergeModel {
         return this;
     }
 
+    /** As bulk seals of a backfill do. */
+    MergeModel withTodayApart() {
+        todayApart = true;
+        return this;
+    }
+
     /** Seals files at a steady rate, each with live rows and perhaps a backfill over the 14 days before. */
     MergeModel run(int seconds, double filesPerSecond, long liveRowsPerSecond, long backfillRowsPerSecond) {
         double due = 0;
@@ -74,7 +81,12 @@ final class MergeModel {
                 for (int day = TODAY - 14; day < TODAY && backfillRowsPerSecond > 0; day++) {
                     days.put(day, (long) (backfillRowsPerSecond * fileSeconds / 14));
                 }
-                sealedRows += add(days, FileEntry.UNSPLIT, 0, ++version, nowMicros());
+                long upperMicros = nowMicros();
+                if (todayApart) {
+                    sealedRows += add(Map.of(TODAY, days.remove(TODAY)), TODAY, 0, ++version, upperMicros);
+                    upperMicros = TODAY * Tables.DAY - 1;
+                }
+                sealedRows += add(days, FileEntry.UNSPLIT, 0, ++version, upperMicros);
             }
             tick();
         }

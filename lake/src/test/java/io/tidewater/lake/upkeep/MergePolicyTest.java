@@ -50,6 +50,34 @@ class MergePolicyTest {
     }
 
     @Test
+    void aBackfillInFullSizedSealsIsRewrittenOnlyOnce() {
+        MergeModel model = new MergeModel(16).withTodayApart().run(600, 1.7, 300_000, 2_500_000);
+        assertThat(model.recentFiles()).isLessThan(25);
+        model.run(300, 0, 0, 0);
+        assertThat(model.rewrites()).isLessThan(1.25);
+        assertThat(model.fileCount()).isLessThan(200);
+    }
+
+    @Test
+    void aBackfillIsNotHeldOnceItPausesOrIfItHasTooManyDaysOrRowsOfToday() {
+        MergePolicy policy = new MergePolicy(Tables.settings());
+        assertThat(policy.plan(root, backfillOver(14), 3, 100, 0)).isEmpty();
+        assertThat(policy.plan(root, backfillOver(14), 3, 100, 29_000)).isEmpty();
+        assertThat(policy.plan(root, backfillOver(14), 3, 100, 30_000)).isNotEmpty();
+        assertThat(new MergePolicy(Tables.settings()).plan(root, backfillOver(90), 3, 100, 0))
+                .isNotEmpty();
+        assertThat(new MergePolicy(Tables.settings()).plan(root, backfillOver(14), 3, 13, 0))
+                .isNotEmpty();
+    }
+
+    private static List<FileEntry> backfillOver(int days) {
+        return IntStream.rangeClosed(1, 40)
+                .mapToObj(version -> new FileEntry(
+                        Tables.file(0, 0, 3_000_000, 0, days * Tables.DAY - 1), FileEntry.UNSPLIT, version, version))
+                .toList();
+    }
+
+    @Test
     void aBackfillThatNeverPausesLeavesABoundedNumberOfSmallFiles() {
         MergeModel model = new MergeModel(16).run(1_200, 7, 300_000, 2_500_000);
         assertThat(model.rewrites()).isLessThan(2.05);

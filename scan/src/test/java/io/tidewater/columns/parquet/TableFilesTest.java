@@ -43,6 +43,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -173,57 +174,31 @@ class TableFilesTest {
         assertThat(query(keys, file)).hasSizeGreaterThan(1_000).isEqualTo(query(keys + " ORDER BY 1", file));
     }
 
-    /** The ranges of the long texts, and of the decimal that a third of the rows have, are too large for a slice. */
-    @ParameterizedTest
-    @CsvSource({"3, true", "6, true", "5, false", "12, false"})
-    void aSealOfManySlicesCanBeInOneOrder(int keyFieldId, boolean rangesFit) {
-        List<HotBatch> rows = new ArrayList<>();
-        for (int seed = 0; rows.stream().mapToInt(HotBatch::rowCount).sum() < 20_000; seed++) {
-            // Many rows without a key would make their range too large for a slice.
-            SampleRows.batches(SampleRows.random(seed), seed % 2 == 0 ? OLD : NEW, seed, 2_000, 5_000).stream()
-                    .filter(some -> some.batch().indexOf(keyFieldId) >= 0)
-                    .filter(some -> !some.batch()
-                            .column(some.batch().indexOf(keyFieldId))
-                            .hasNulls())
-                    .forEach(rows::add);
-        }
-        TableDefinition table = SampleRows.table(1_000, 0, keyFieldId, OLD, NEW);
-        String keys = "SELECT c%d FROM f".formatted(keyFieldId);
-
-        List<Written> ordered = files.sealByDay(table, SampleRows.pinned(rows, PositionRanges.EMPTY), true);
-        List<Written> plain = files.sealByDay(table, SampleRows.pinned(rows, PositionRanges.EMPTY), false);
-
-        assertSameRows(ordered, rows, "true");
-        assertThat(query(keys, ordered)).isNotEqualTo(query(keys, plain));
-        if (rangesFit) {
-            assertThat(query(keys, ordered)).isEqualTo(query(keys + " ORDER BY 1", ordered));
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void aSealGivesFilesOnlyToDaysWithManyRows(boolean inOneOrder) {
+    @Test
+    void amidABackfillTodaysRowsGetAFileOfTheirOwn() {
         Schema schema = SampleRows.schema(1, BIGINT, TIMESTAMP);
+        TableDefinition table = SampleRows.table(1, 4, 3, schema);
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
         BatchBuilder builder = new BatchBuilder(schema.columns());
         for (int row = 0; row < 200_000; row++) {
             builder.column(0).addLong(row % 977);
-            long day = row % 10 == 0 ? row : row % 2 - 1;
+            // Tomorrow has as many rows as today, in case midnight passes.
             builder.column(1)
-                    .add(row % 100 == 0 ? null : LocalDate.ofEpochDay(day).atTime(23, 59));
+                    .add(row % 100 == 1 ? null : today.plusDays(row % 10 - 8).atTime(23, 59));
         }
-        List<HotBatch> rows = List.of(new HotBatch(0, 1, builder.build(), 0, 200_000));
+        HotBatch all = new HotBatch(0, 1, builder.build(), 0, 200_000);
 
-        List<Written> written = files.sealByDay(
-                SampleRows.table(1, 4, 3, schema), SampleRows.pinned(rows, PositionRanges.EMPTY), inOneOrder);
+        List<Written> written = files.sealTodayApart(table, SampleRows.pinned(List.of(all), PositionRanges.EMPTY));
 
-        assertThat(written).extracting(Written::day).containsExactly(null, -1, 0);
-        assertThat(written).extracting(Written::rowCount).containsExactly(20_000L, 80_000L, 100_000L);
-        for (Written file : written.subList(1, 3)) {
-            assertThat(query(
-                            "SELECT DISTINCT (c4::DATE - DATE '1970-01-01')::INTEGER, c3 = (_position - 1) % 977 FROM f",
-                            List.of(file)))
-                    .containsExactly(Arrays.asList(file.day(), true));
-        }
+        assertThat(written).extracting(Written::rowCount).containsExactly(180_000L, 20_000L);
+        assertThat(written.getFirst().day()).isNull();
+        assertThat(written.getLast().day()).isGreaterThanOrEqualTo((int) today.toEpochDay());
+        assertThat(query("SELECT DISTINCT (c4::DATE - DATE '1970-01-01')::INTEGER FROM f", written.subList(1, 2)))
+                .containsExactly(Arrays.asList(written.getLast().day()));
+        assertThat(query("SELECT count(DISTINCT _position) FROM f WHERE c3 = (_position - 1) % 977", written))
+                .containsExactly(List.of(200_000L));
+        assertThat(files.sealTodayApart(table, SampleRows.pinned(List.of(all.withRows(0, 999)), PositionRanges.EMPTY)))
+                .hasSize(1);
     }
 
     @ParameterizedTest

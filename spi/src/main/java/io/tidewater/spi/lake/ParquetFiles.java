@@ -65,11 +65,10 @@ public interface ParquetFiles {
     Written seal(TableDefinition table, HotRows rows);
 
     /**
-     * The same, but a day with many rows may get a file of its own. The file of all other rows has no day.
-     *
-     * @param inOneOrder whether each file is sorted as a merge would leave it, and not only in stretches. That can double the work
+     * The same, but amid a backfill today's rows get a file of their own, so that reads of recent time need not open the other. That one
+     * has no day. A backfill is written at the pace of bulk work.
      */
-    default List<Written> sealByDay(TableDefinition table, HotRows rows, boolean inOneOrder) {
+    default List<Written> sealTodayApart(TableDefinition table, HotRows rows) {
         return List.of(seal(table, rows));
     }
 
