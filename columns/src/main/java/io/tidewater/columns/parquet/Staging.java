@@ -16,6 +16,9 @@ final class Staging {
 
     private static final int STEP_ROWS = 2_048;
 
+    /** Rows that come in runs this long for one block, as those of sorted files do, are left where they are. */
+    private static final int MIN_RUN_ROWS = 16;
+
     private final Values piece = new Values(false);
     private byte[] blockOf = new byte[0];
 
@@ -23,6 +26,7 @@ final class Staging {
     private int[] places = new int[0];
 
     private int rowCount;
+    private boolean movesValues;
 
     /** Takes the sorted order of the rows, and changes it to that of their places. */
     void arrange(int[] order, int rows) {
@@ -39,6 +43,10 @@ final class Staging {
                 blockOf[order[index]] = (byte) block;
             }
         }
+        movesValues = runCount(rows) > rows / MIN_RUN_ROWS + 1;
+        if (!movesValues) {
+            return;
+        }
         for (int row = 0; row < rows; row++) {
             places[row] = next[blockOf[row]]++;
         }
@@ -47,8 +55,27 @@ final class Staging {
         }
     }
 
+    private int runCount(int rows) {
+        int count = 1;
+        for (int row = 1; row < rows; row++) {
+            count += -(blockOf[row] ^ blockOf[row - 1]) >>> 31;
+        }
+        return count;
+    }
+
     /** Fills an empty column with a field's values, each at its row's place. */
     void load(Slice.Loader loader, int fieldId, Values into) throws IOException {
+        if (movesValues) {
+            loadAndMove(loader, fieldId, into);
+        } else {
+            loader.load(fieldId, into, () -> {});
+        }
+        if (into.size != rowCount) {
+            throw new IllegalStateException("A slice of %d rows gave %d".formatted(rowCount, into.size));
+        }
+    }
+
+    private void loadAndMove(Slice.Loader loader, int fieldId, Values into) throws IOException {
         // Long values stay where they are loaded, and only their spans move.
         piece.reset(into.type).heap.array = into.heap.array;
         loader.load(fieldId, piece, () -> {
@@ -59,9 +86,6 @@ final class Staging {
         moveTo(into);
         into.heap.array = piece.heap.array;
         piece.heap.array = new byte[0];
-        if (into.size != rowCount) {
-            throw new IllegalStateException("A slice of %d rows gave %d".formatted(rowCount, into.size));
-        }
     }
 
     private void moveTo(Values into) {
