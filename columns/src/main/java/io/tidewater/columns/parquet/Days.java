@@ -1,5 +1,6 @@
 package io.tidewater.columns.parquet;
 
+import io.tidewater.columns.vector.Extent;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The days that get files of their own in one merge. */
 final class Days {
@@ -19,6 +21,7 @@ final class Days {
     static final long NONE = ParquetFiles.OTHER_DAYS - 1L;
 
     private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final int MAX_UNCOUNTED = 32;
 
     /** Days that lie less than this far apart never share a slot. */
     private static final int SLOTS = 512;
@@ -52,7 +55,21 @@ final class Days {
         }
         LongStream heavy =
                 tally.heavyDays(slices.stream().mapToLong(Slice::rowCount).sum());
-        return new Days(LongStream.concat(LongStream.of(NONE, ParquetFiles.OTHER_DAYS), heavy.sorted())
+        return listing(heavy.sorted());
+    }
+
+    /** Every day between the bounds of some times, if those are few enough to need no count. Otherwise null. */
+    static @Nullable Days within(Extent times, Column time) {
+        if (!(times instanceof Extent.Numbers(long lower, long upper))) {
+            return null;
+        }
+        long first = of(time.type(), lower);
+        long last = of(time.type(), upper);
+        return last - first < MAX_UNCOUNTED ? listing(LongStream.rangeClosed(first, last)) : null;
+    }
+
+    private static Days listing(LongStream ascending) {
+        return new Days(LongStream.concat(LongStream.of(NONE, ParquetFiles.OTHER_DAYS), ascending)
                 .toArray());
     }
 
@@ -99,11 +116,11 @@ final class Days {
     }
 
     static long of(Values times, int row) {
-        if (times.nulls[row]) {
-            return NONE;
-        }
-        long time = times.words[row];
-        return times.type.kind() == ColumnType.Kind.DATE ? time : Math.floorDiv(time, MICROS_PER_DAY);
+        return times.nulls[row] ? NONE : of(times.type, times.words[row]);
+    }
+
+    private static long of(ColumnType type, long time) {
+        return type.kind() == ColumnType.Kind.DATE ? time : Math.floorDiv(time, MICROS_PER_DAY);
     }
 
     int size() {

@@ -4,10 +4,13 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Cuts the rows of a seal into slices. */
 final class HotSlices {
@@ -25,87 +28,124 @@ final class HotSlices {
     /** A piece takes at most this share of a slice. */
     private static final int SLACK_DIVISOR = 8;
 
-    /** Some rows of a batch. Each is guessed to encode to {@code cellBytes}, and its texts. */
-    private record Piece(HotBatch rows, int cellBytes, long textBytes) {
-        long encodedBytes() {
-            return (long) cellBytes * rows.rowCount() + textBytes;
-        }
+    /** So many batches' headers are read ahead at a time. */
+    private static final int AHEAD = 32;
 
-        long heapBytes() {
-            return encodedBytes() + (long) ROW_BYTES * rows.rowCount() + TEXT_COPIES * textBytes;
-        }
-    }
+    private static final long NO_TIME = Long.MIN_VALUE;
 
-    private final FileColumns columns;
+    /**
+     * Some rows of a batch.
+     *
+     * @param widthBytes of a row, without its texts
+     * @param micros the time of the first row
+     */
+    private record Piece(HotBatch rows, int rowCount, int widthBytes, long textBytes, long micros) {}
+
+    private final int timeFieldId;
     private final long maxBytes;
-    private final List<Piece> pieces = new ArrayList<>();
-    private final BitSet textFields = new BitSet();
-    private long totalBytes;
+    private final List<Piece> wholes = new ArrayList<>();
+    private final BitSet fields = new BitSet();
+    private final FileColumns columns;
+    private int timeIndex;
 
-    private HotSlices(List<HotBatch> batches, FileColumns columns, long maxBytes) {
-        this.columns = columns;
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private int readAhead;
+
+    /**
+     * It looks at each batch once, since a small one costs little but the wait for its header.
+     *
+     * @param maxBytes the most heap that a slice takes, unless it is one row
+     */
+    HotSlices(TableDefinition table, List<HotBatch> batches, long maxBytes) {
+        this.timeFieldId = table.timeFieldId();
         this.maxBytes = maxBytes;
-        List<Column> stored = columns.ofUser();
-        int[] widths =
-                new int[1 + stored.stream().mapToInt(Column::fieldId).max().orElse(-1)];
-        for (Column column : stored) {
-            textFields.set(column.fieldId(), column.type().widthBytes() == 0);
-            widths[column.fieldId()] = textFields.get(column.fieldId())
-                    ? 2 * Integer.BYTES
-                    : column.type().widthBytes();
-        }
-        for (HotBatch rows : batches) {
-            ColumnBatch batch = rows.batch();
-            int width = 0;
-            for (int index = 0, count = batch.columnCount(); index < count; index++) {
-                int fieldId = batch.fieldId(index);
-                width += fieldId < widths.length ? widths[fieldId] : 0;
+        for (int from = 0; from < batches.size(); from += AHEAD) {
+            int to = Math.min(batches.size(), from + AHEAD);
+            for (int at = from; at < to; at++) {
+                readAhead += batches.get(at).batch().rowCount();
             }
-            // Numbers mostly encode to under half of their width.
-            add(rows, stored.size() / NULLS_PER_BYTE + width / 2);
+            for (int at = from; at < to; at++) {
+                readAhead += batches.get(at).batch().touch(timeIndex);
+            }
+            for (int at = from; at < to; at++) {
+                wholes.add(survey(batches.get(at)));
+            }
         }
+        this.columns = FileColumns.of(
+                table, fields, wholes.stream().mapToLong(Piece::rowCount).sum());
     }
 
-    /** Each slice takes at most {@code maxBytes} of heap, unless it is one row. */
-    static List<Slice> of(List<HotBatch> batches, FileColumns columns, long maxBytes) {
-        return new HotSlices(batches, columns, maxBytes).cut();
+    FileColumns columns() {
+        return columns;
     }
 
-    private void add(HotBatch rows, int cellBytes) {
+    /** Going by the first row of each batch. */
+    long rowsBefore(long micros) {
+        return wholes.stream()
+                .filter(piece -> piece.micros() != NO_TIME && piece.micros() < micros)
+                .mapToLong(Piece::rowCount)
+                .sum();
+    }
+
+    /** Batches that start after this time share no slice with the others. */
+    List<Slice> cut(long recentMicros) {
+        List<Piece> old = new ArrayList<>();
+        List<Piece> recent = new ArrayList<>();
+        wholes.forEach(whole -> divide(whole, whole.micros() > recentMicros ? recent : old));
+        return Stream.concat(cut(old).stream(), cut(recent).stream()).toList();
+    }
+
+    private Piece survey(HotBatch rows) {
+        ColumnBatch batch = rows.batch();
+        int widthBytes = 0;
         long textBytes = 0;
-        for (ColumnVector text : textsOf(rows.batch())) {
-            textBytes += text.intAt(rows.toRow()) - text.intAt(rows.fromRow());
+        long micros = NO_TIME;
+        for (int index = 0, count = batch.columnCount(); index < count; index++) {
+            ColumnVector column = batch.column(index);
+            int width = column.type().widthBytes();
+            fields.set(batch.fieldId(index));
+            widthBytes += width == 0 ? 2 * Integer.BYTES : width;
+            textBytes += width == 0 ? column.intAt(rows.toRow()) - column.intAt(rows.fromRow()) : 0;
+            if (batch.fieldId(index) == timeFieldId && rows.rowCount() > 0 && !column.isNull(rows.fromRow())) {
+                timeIndex = index;
+                micros = width == Long.BYTES
+                        ? column.longAt(rows.fromRow())
+                        : TimeUnit.DAYS.toMicros(column.intAt(rows.fromRow()));
+            }
         }
-        Piece piece = new Piece(rows, cellBytes, textBytes);
-        long bytes = piece.heapBytes();
-        if (rows.rowCount() > PIECE_ROWS || (rows.rowCount() > 1 && bytes > maxBytes / SLACK_DIVISOR)) {
+        return new Piece(rows, rows.rowCount(), widthBytes, textBytes, micros);
+    }
+
+    /** A guess: numbers mostly encode to under half of their width. */
+    private long encodedBytes(Piece piece) {
+        long rowBytes = (long) columns.ofUser().size() / NULLS_PER_BYTE + piece.widthBytes() / 2;
+        return rowBytes * piece.rowCount() + piece.textBytes();
+    }
+
+    private long heapBytes(Piece piece) {
+        return encodedBytes(piece) + (long) ROW_BYTES * piece.rowCount() + TEXT_COPIES * piece.textBytes();
+    }
+
+    private void divide(Piece piece, List<Piece> into) {
+        if (piece.rowCount() > PIECE_ROWS || (piece.rowCount() > 1 && heapBytes(piece) > maxBytes / SLACK_DIVISOR)) {
+            HotBatch rows = piece.rows();
             int middle = (rows.fromRow() + rows.toRow()) >>> 1;
-            add(rows.withRows(rows.fromRow(), middle), cellBytes);
-            add(rows.withRows(middle, rows.toRow()), cellBytes);
-        } else if (rows.rowCount() > 0) {
-            pieces.add(piece);
-            totalBytes += bytes;
+            divide(survey(rows.withRows(rows.fromRow(), middle)), into);
+            divide(survey(rows.withRows(middle, rows.toRow())), into);
+        } else if (piece.rowCount() > 0) {
+            into.add(piece);
         }
     }
 
-    private List<ColumnVector> textsOf(ColumnBatch batch) {
-        return textFields.isEmpty()
-                ? List.of()
-                : IntStream.range(0, batch.columnCount())
-                        .filter(index -> textFields.get(batch.fieldId(index)))
-                        .mapToObj(batch::column)
-                        .filter(column -> column.type().widthBytes() == 0)
-                        .toList();
-    }
-
-    private List<Slice> cut() {
-        long limitBytes = Slice.evenLimit(totalBytes, maxBytes);
+    private List<Slice> cut(List<Piece> pieces) {
+        long[] heapBytes = pieces.stream().mapToLong(this::heapBytes).toArray();
+        long limitBytes = Slice.evenLimit(Arrays.stream(heapBytes).sum(), maxBytes);
         List<Slice> slices = new ArrayList<>();
         for (int start = 0, end = 0; start < pieces.size(); start = end) {
             long bytes = 0;
             do {
-                bytes += pieces.get(end++).heapBytes();
-            } while (end < pieces.size() && bytes + pieces.get(end).heapBytes() <= limitBytes);
+                bytes += heapBytes[end++];
+            } while (end < pieces.size() && bytes + heapBytes[end] <= limitBytes);
             slices.add(sliceOf(pieces.subList(start, end), bytes));
         }
         return slices;
@@ -113,10 +153,10 @@ final class HotSlices {
 
     private Slice sliceOf(List<Piece> some, long heapBytes) {
         List<HotBatch> batches = some.stream().map(Piece::rows).toList();
-        long encodedBytes = some.stream().mapToLong(Piece::encodedBytes).sum();
+        long encodedBytes = some.stream().mapToLong(this::encodedBytes).sum();
         long copiedBytes = batches.stream().anyMatch(TinyBatches::isTiny) ? Math.min(3 * encodedBytes, maxBytes) : 0;
         return new Slice(
-                batches.stream().mapToInt(HotBatch::rowCount).sum(),
+                some.stream().mapToInt(Piece::rowCount).sum(),
                 encodedBytes,
                 heapBytes + copiedBytes,
                 () -> joined(batches, copiedBytes));

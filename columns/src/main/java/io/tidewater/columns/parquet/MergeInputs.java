@@ -158,6 +158,10 @@ final class MergeInputs implements AutoCloseable {
         }
     }
 
+    Extent times() {
+        return groups.stream().map(this::timesOf).reduce(Extent.Special.EMPTY, Extent::union);
+    }
+
     private Extent timesOf(PageRun run) {
         int time = run.footer().indexOf(table.timeFieldId());
         return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();

@@ -2,6 +2,7 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
+import java.util.Arrays;
 
 /** A stable radix sort of row numbers by one column. It keeps its arrays for the next use. */
 final class RowSorter {
@@ -18,23 +19,80 @@ final class RowSorter {
     /** Only for keys that take several rounds. Others are not needed once they are packed, and lend their own array. */
     private long[] spare = new long[0];
 
+    private int[] ints = new int[0];
+
     /** Fills {@code order} with the rows of {@code keys}, least key first. It may overwrite the keys. */
     void sort(Values keys, int[] order) {
+        if (!Values.isBinary(keys.type) && sortByCounting(keys, order)) {
+            return;
+        }
+        packed = packed.length < keys.size ? new long[order.length] : packed;
         for (int row = 0; row < keys.size; row++) {
             order[row] = row;
         }
-        regroup(keys, order);
+        sort(keys, order, 0, keys.size, 0);
     }
 
     /**
-     * Sorts an order by other keys. Rows with equal keys keep their order. Numbers that are less than 2^40 apart
-     * are left in sorted order themselves.
+     * Sorts an order by the rows' groups, which are below {@code count}. Rows of one group keep their order.
+     *
+     * @return where each group starts, and where the last ends
      */
-    void regroup(Values keys, int[] order) {
-        if (packed.length < keys.size) {
-            packed = new long[order.length];
+    int[] regroup(char[] groups, int count, int[] order, int rows) {
+        int[] starts = new int[count + 1];
+        for (int row = 0; row < rows; row++) {
+            starts[groups[row] + 1]++;
         }
-        sort(keys, order, 0, keys.size, 0);
+        boolean isOneGroup = rows == 0 || starts[groups[0] + 1] == rows;
+        for (int group = 0; group < count; group++) {
+            starts[group + 1] += starts[group];
+        }
+        if (!isOneGroup) {
+            int[] next = starts.clone();
+            int[] old = intsFor(order);
+            System.arraycopy(order, 0, old, 0, rows);
+            for (int index = 0; index < rows; index++) {
+                order[next[groups[old[index]]]++] = old[index];
+            }
+        }
+        return starts;
+    }
+
+    /** An array as long as the order, which is the caller's until the next sort. */
+    int[] intsFor(int[] order) {
+        ints = ints.length < order.length ? new int[order.length] : ints;
+        return ints;
+    }
+
+    /** Whole numbers that span under two values for each row, as the IDs of devices do, take one pass with a counter for each value. */
+    private boolean sortByCounting(Values keys, int[] order) {
+        long[] words = keys.words;
+        int rows = keys.size;
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = 0; row < rows; row++) {
+            least = Math.min(least, words[row]);
+            greatest = Math.max(greatest, words[row]);
+        }
+        if (Long.compareUnsigned(greatest - least, 2L * rows) >= 0) {
+            return false;
+        }
+        int span = (int) (greatest - least) + 1;
+        ints = ints.length < span ? new int[span + span / 8] : ints;
+        int[] next = ints;
+        Arrays.fill(next, 0, span, 0);
+        for (int row = 0; row < rows; row++) {
+            next[(int) (words[row] - least)]++;
+        }
+        for (int value = 0, start = 0; value < span; value++) {
+            int count = next[value];
+            next[value] = start;
+            start += count;
+        }
+        for (int row = 0; row < rows; row++) {
+            order[next[(int) (words[row] - least)]++] = row;
+        }
+        return true;
     }
 
     private void sort(Values keys, int[] order, int from, int to, int skippedBytes) {
@@ -69,9 +127,6 @@ final class RowSorter {
         long rowMask = (1L << rowBits) - 1;
         for (int index = from; index < to; index++) {
             order[index] = (int) (sorted[index] & rowMask);
-        }
-        for (int index = from; lends && index < to; index++) {
-            keys.words[index] = (sorted[index] >>> rowBits) + least;
         }
         for (int start = from, end; !lastRound && start < to; start = end) {
             end = start + 1;

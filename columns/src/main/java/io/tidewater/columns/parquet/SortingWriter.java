@@ -9,13 +9,13 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts one slice of a table, and writes it as row groups.
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * leaves half of the groups to another round, or halves the only one.
  */
 final class SortingWriter implements AutoCloseable {
-    /** In place of a day. */
-    private static final long DROPPED = Days.NONE - 1;
-
     private static final long SPARE_BYTES = 1 << 20;
 
     /** Arrays as long as a slice, which are worth keeping from one to the next. */
@@ -36,6 +33,7 @@ final class SortingWriter implements AutoCloseable {
         private final RowSorter sorter = new RowSorter();
         private final Staging staging = new Staging();
         private int[] order = new int[0];
+        private char[] files = new char[0];
 
         int rows() {
             return order.length;
@@ -45,11 +43,9 @@ final class SortingWriter implements AutoCloseable {
     /**
      * What to do with the rows.
      *
-     * @param filing gives the day under which a day's rows are filed. Null if they all go together
      * @param maxEncodedBytes the most that encoded chunks may take, unless they are one row's
      */
-    record Plan(
-            FileColumns columns, Floors floors, @Nullable LongUnaryOperator filing, long maxEncodedBytes) {}
+    record Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes) {}
 
     /** The rows {@code order[from..to)}. */
     private record Day(long day, int from, int to) {}
@@ -83,7 +79,7 @@ final class SortingWriter implements AutoCloseable {
     void writeTo(Outputs outputs) throws IOException {
         sort();
         List<Day> days = splitByDay();
-        space.staging.arrange(space.order, slice.rowCount());
+        space.staging.arrange(space.order, slice.rowCount(), space.sorter.intsFor(space.order));
         Layout layout = measure();
         List<Group> left = new ArrayList<>();
         days.forEach(day -> left.addAll(layout.groups(day.day(), day.from(), day.to())));
@@ -201,32 +197,18 @@ final class SortingWriter implements AutoCloseable {
         int rows = slice.rowCount();
         Column timeColumn = plan.columns().table().timeColumn().orElse(null);
         Removal removal = Removal.of(timeColumn, plan.floors());
-        if (timeColumn == null || (plan.filing() == null && removal == null)) {
-            return List.of(new Day(Days.NONE, 0, rows));
+        if (timeColumn == null || (plan.filing().count() == 1 && removal == null)) {
+            return List.of(new Day(plan.filing().dayAt().applyAsLong(0), 0, rows));
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(removal);
-        long[] days = daysOf(load(timeColumn), removed);
-        if (!Arrays.equals(days, 0, rows - 1, days, 1, rows)) {
-            space.sorter.regroup(space.values, space.order);
-        }
-        List<Day> found = new ArrayList<>();
-        for (int from = 0; from < rows; ) {
-            long day = days[from];
-            int to = from + 1;
-            for (int beyond = rows; to < beyond; ) {
-                int middle = (to + beyond) >>> 1;
-                if (days[middle] == day) {
-                    to = middle + 1;
-                } else {
-                    beyond = middle;
-                }
-            }
-            if (day != DROPPED) {
-                found.add(new Day(day, from, to));
-            }
-            from = to;
-        }
-        return found;
+        Filing filing = plan.filing();
+        char[] files = filesOf(timeColumn);
+        removed.stream().forEach(row -> files[row] = (char) filing.count());
+        int[] starts = space.sorter.regroup(files, filing.count() + 1, space.order, rows);
+        return IntStream.range(0, filing.count())
+                .filter(file -> starts[file] < starts[file + 1])
+                .mapToObj(file -> new Day(filing.dayAt().applyAsLong(file), starts[file], starts[file + 1]))
+                .toList();
     }
 
     private BitSet removedRows(Removal removed) throws IOException {
@@ -251,16 +233,24 @@ final class SortingWriter implements AutoCloseable {
         return Arrays.stream(rows).mapToLong(row -> values.words[row]).toArray();
     }
 
-    /** Replaces each time by the day under which its row is filed. */
-    private long[] daysOf(Values times, BitSet removed) {
-        LongUnaryOperator filing = plan.filing();
+    /** By row, the number of its file. The times pass through a few at a time, and so stay in the cache. */
+    private char[] filesOf(Column time) throws IOException {
+        space.files = space.files.length < slice.rowCount() ? new char[space.order.length] : space.files;
+        CharBuffer files = CharBuffer.wrap(space.files);
+        Values times = emptyColumn(time);
+        Runnable file = () -> {
+            file(times, plan.filing().placeOf(), space.files, files.position());
+            files.position(files.position() + times.size);
+            times.reset(time.type());
+        };
+        loader.load(time.fieldId(), times, file);
+        file.run();
+        return space.files;
+    }
+
+    private static void file(Values times, LongToIntFunction placeOf, char[] files, int first) {
         for (int row = 0; row < times.size; row++) {
-            if (removed.get(row)) {
-                times.words[row] = DROPPED;
-            } else {
-                times.words[row] = filing == null ? Days.NONE : filing.applyAsLong(Days.of(times, row));
-            }
+            files[first + row] = (char) placeOf.applyAsInt(Days.of(times, row));
         }
-        return times.words;
     }
 }

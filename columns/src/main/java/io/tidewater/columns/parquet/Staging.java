@@ -29,10 +29,10 @@ final class Staging {
     private boolean movesValues;
 
     /** Takes the sorted order of the rows, and changes it to that of their places. */
-    void arrange(int[] order, int rows) {
+    void arrange(int[] order, int rows, int[] spare) {
+        places = spare;
         rowCount = rows;
-        if (places.length < rows) {
-            places = new int[order.length];
+        if (blockOf.length < rows) {
             blockOf = new byte[order.length];
         }
         int blockRows = Math.max(MIN_BLOCK_ROWS, Math.ceilDiv(rows, Byte.MAX_VALUE));

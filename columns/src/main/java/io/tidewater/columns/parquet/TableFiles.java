@@ -2,11 +2,8 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.parquet.SortingWriter.Plan;
 import io.tidewater.core.Floors;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
-import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -17,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * whatever the number and shape of the rows.
  */
 public final class TableFiles implements ParquetFiles {
-    private static final long NO_TIME = Long.MIN_VALUE;
     private static final long RECENT_MILLIS = 600_000;
     private static final long MIN_BACKFILL_ROWS = 2 * MIN_ROWS_PER_DAY;
     private static final long MAX_SLICE_BYTES = 192 << 20;
@@ -82,41 +76,29 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
-        return seal(table, rows, null, null).getFirst();
+        return seal(new HotSlices(table, rows.batches(), sealSliceBytes()), Filing.TOGETHER, null)
+                .getFirst();
     }
 
     @Override
     public List<Written> sealTodayApart(TableDefinition table, HotRows rows) {
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
-        long yesterdayMicros = TimeUnit.DAYS.toMicros(today - 1);
-        long oldRows = rows.batches().stream()
-                .filter(batch -> {
-                    long micros = firstMicrosOf(batch, table.timeFieldId());
-                    return micros != NO_TIME && micros < yesterdayMicros;
-                })
-                .mapToLong(HotBatch::rowCount)
-                .sum();
-        return oldRows < MIN_BACKFILL_ROWS
-                ? List.of(seal(table, rows))
-                : seal(table, rows, day -> day == today ? day : Days.NONE, pacer);
+        HotSlices hot = new HotSlices(table, rows.batches(), sealSliceBytes());
+        return hot.rowsBefore(TimeUnit.DAYS.toMicros(today - 1)) < MIN_BACKFILL_ROWS
+                ? seal(hot, Filing.TOGETHER, null)
+                : seal(hot, Filing.apart(today), pacer);
     }
 
-    private List<Written> seal(
-            TableDefinition table, HotRows rows, @Nullable LongUnaryOperator filing, @Nullable BulkPacer paced) {
-        List<HotBatch> batches = rows.batches();
-        FileColumns columns = FileColumns.of(
-                table,
-                fieldsOf(batches),
-                batches.stream().mapToLong(HotBatch::rowCount).sum());
+    /** Two long seals then leave room in the pool for hurried ones, and for views. */
+    private long sealSliceBytes() {
+        return sliceBytes * 3 / 4;
+    }
+
+    private List<Written> seal(HotSlices hot, Filing filing, @Nullable BulkPacer paced) {
+        FileColumns columns = hot.columns();
+        TableDefinition table = columns.table();
         // A backfill gets row groups of its own, which queries of recent time can then skip.
-        long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
-        // Two long seals then leave room in the pool for hurried ones, and for views.
-        long maxBytes = sliceBytes * 3 / 4;
-        List<Slice> slices = new ArrayList<>();
-        batches.stream()
-                .collect(Collectors.partitioningBy(batch -> firstMicrosOf(batch, table.timeFieldId()) > sinceMicros))
-                .values()
-                .forEach(some -> slices.addAll(HotSlices.of(some, columns, maxBytes)));
+        List<Slice> slices = hot.cut(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS));
         try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, paced)) {
             Plan plan = new Plan(columns, Floors.NONE, filing, sliceBytes);
             return write(plan, slices, file, pool::forSeal, sealSpaces, null);
@@ -182,10 +164,12 @@ public final class TableFiles implements ParquetFiles {
                 List<Slice> slices = inputs.slices(sliceBytes);
                 Column time = table.timeColumn().orElse(null);
                 if (time == null || !how.splitByDay()) {
-                    results.addAll(pass(new Plan(inputs.columns(), how.floors(), null, sliceBytes), slices, true));
+                    results.addAll(
+                            pass(new Plan(inputs.columns(), how.floors(), Filing.TOGETHER, sliceBytes), slices, true));
                     return null;
                 }
-                Days days = Days.count(slices, time);
+                Days few = Days.within(inputs.times(), time);
+                Days days = few == null ? Days.count(slices, time) : few;
                 split(inputs.columns(), slices, how.floors(), days, new Range(paths, 0, days.size()));
                 return days;
             }
@@ -197,11 +181,12 @@ public final class TableFiles implements ParquetFiles {
             int maxOpen = Math.clamp(sliceBytes / SLICE_BYTES_PER_OPEN_CHUNK / chunksPerFile, 3, days.size() + 1);
             int step = Math.ceilDiv(range.to() - range.from(), maxOpen);
             if (step == 1) {
-                Plan plan = new Plan(columns, floors, day -> days.dayAt(days.placeOf(day)), sliceBytes);
+                Plan plan = new Plan(columns, floors, new Filing(days.size(), days::placeOf, days::dayAt), sliceBytes);
                 results.addAll(pass(plan, slices, true));
                 return;
             }
-            Plan plan = new Plan(columns, floors, day -> (days.placeOf(day) - range.from()) / step, sliceBytes);
+            Filing byRange = new Filing(days.size(), day -> (days.placeOf(day) - range.from()) / step, place -> place);
+            Plan plan = new Plan(columns, floors, byRange, sliceBytes);
             pass(plan, slices, false).stream()
                     .collect(Collectors.groupingBy(
                             file -> range.from() + step * Objects.requireNonNull(file.day()),
@@ -225,30 +210,6 @@ public final class TableFiles implements ParquetFiles {
                 Files.deleteIfExists(path);
             }
         }
-    }
-
-    private static BitSet fieldsOf(List<HotBatch> batches) {
-        BitSet fields = new BitSet();
-        for (HotBatch rows : batches) {
-            ColumnBatch batch = rows.batch();
-            for (int index = 0, count = batch.columnCount(); index < count; index++) {
-                fields.set(batch.fieldId(index));
-            }
-        }
-        return fields;
-    }
-
-    /** The time of a batch's first row, or {@link #NO_TIME}. */
-    private static long firstMicrosOf(HotBatch rows, int timeFieldId) {
-        int index = rows.batch().indexOf(timeFieldId);
-        ColumnVector times =
-                index < 0 || rows.rowCount() == 0 ? null : rows.batch().column(index);
-        if (times == null || times.isNull(rows.fromRow())) {
-            return NO_TIME;
-        }
-        return times.type().widthBytes() == Long.BYTES
-                ? times.longAt(rows.fromRow())
-                : TimeUnit.DAYS.toMicros(times.intAt(rows.fromRow()));
     }
 
     private static List<Written> write(

@@ -8,6 +8,8 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.Steps;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +23,12 @@ final class TinyBatches {
 
     /** Bounds the builder, which holds a run up to twice more. */
     private static final int MAX_RUN_BYTES = 2 << 20;
+
+    private static final int LINE_BYTES = 64;
+    private static final int MAX_TOUCHED_BYTES = 2_048;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private static int readAhead;
 
     private TinyBatches() {}
 
@@ -45,6 +53,7 @@ final class TinyBatches {
                 end++;
             }
             List<HotBatch> run = batches.subList(start, end);
+            readAhead = run.size() == 1 ? 0 : touch(run);
             long bytes = run.size() == 1 ? Long.MAX_VALUE : denseBytes(run, columns);
             if (columns.isEmpty() || bytes > Math.min(leftBytes, MAX_RUN_BYTES)) {
                 joined.addAll(run);
@@ -57,6 +66,18 @@ final class TinyBatches {
             }
         }
         return joined;
+    }
+
+    /** In a loop as short as this, the processor waits for many batches at once. */
+    private static int touch(List<HotBatch> run) {
+        int sum = 0;
+        for (HotBatch rows : run) {
+            MemorySegment bytes = rows.batch().bytes();
+            for (int at = 0, end = (int) Math.min(MAX_TOUCHED_BYTES, bytes.byteSize()); at < end; at += LINE_BYTES) {
+                sum += bytes.get(ValueLayout.JAVA_BYTE, at);
+            }
+        }
+        return sum;
     }
 
     private static long denseBytes(List<HotBatch> run, List<Column> columns) {

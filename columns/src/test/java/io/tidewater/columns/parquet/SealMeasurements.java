@@ -1,11 +1,11 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.core.Floors;
-import io.tidewater.core.batch.Segments;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.Segments;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -125,18 +125,21 @@ public final class SealMeasurements {
                 long key = (long) ((3 * producer + rank) * shape.ownKeys);
                 builder.column(0).addLong(key);
                 builder.column(1)
-                        .addLong(shape == Shape.BACKFILL
-                                ? (NOW / QUARTER_HOUR - random.nextInt(14 * 96)) * QUARTER_HOUR
-                                : NOW + 3_000_000L * seed + offset / 64 - random.nextInt(2_000_000));
+                        .addLong(
+                                shape == Shape.BACKFILL
+                                        ? (NOW / QUARTER_HOUR - random.nextInt(14 * 96)) * QUARTER_HOUR
+                                        : NOW + 3_000_000L * seed + offset / 64 - random.nextInt(2_000_000));
                 builder.column(2).addInt((int) (key / shape.ownKeys));
                 for (int value = 0; value < shape.values.length(); value++) {
                     addValue(shape.values.charAt(value), value % 3 == 0, builder.column(3 + value), random);
                 }
             }
             MemorySegment built = builder.build().bytes();
-            ColumnBatch batch = new ColumnBatch(log.asSlice(offset, built.byteSize()).copyFrom(built));
+            ColumnBatch batch =
+                    new ColumnBatch(log.asSlice(offset, built.byteSize()).copyFrom(built));
             int partition = producer % positions.length;
-            batches.add(new HotBatch(partition, (1L << 32) + 100_000L * seed + positions[partition], batch, 0, shape.batchRows));
+            batches.add(new HotBatch(
+                    partition, (1L << 32) + 100_000L * seed + positions[partition], batch, 0, shape.batchRows));
             positions[partition] += shape.batchRows;
             offset += 3 * built.byteSize() + 64;
         }
@@ -154,9 +157,10 @@ public final class SealMeasurements {
             case 'w' -> out.addFloat(Math.round(Math.exp(random.nextGaussian(9.1, 0.6))) / 100f);
             case 'i' -> out.addInt((int) Math.exp(random.nextGaussian(7.4, 0.6)));
             case 'c' -> out.addInt(random.nextInt(50) == 0 ? random.nextInt(8) : 0);
-            case 't' -> out.addText(IntStream.range(0, random.nextInt(5, 200))
-                    .mapToObj(_ -> "w" + (int) (Math.pow(random.nextDouble(), 3) * 9_999))
-                    .collect(Collectors.joining(" ")));
+            case 't' ->
+                out.addText(IntStream.range(0, random.nextInt(5, 200))
+                        .mapToObj(_ -> "w" + (int) (Math.pow(random.nextDouble(), 3) * 9_999))
+                        .collect(Collectors.joining(" ")));
             default -> out.addNull();
         }
     }
