@@ -105,6 +105,7 @@ class Client:
         since: Tokens = (),
         follow: str | None = None,
         changes: bool = False,
+        without_erased: bool = False,
         stale_ok: bool = False,
         timeout: float | None = None,
     ) -> Result:
@@ -120,6 +121,7 @@ class Client:
                 "format": "arrow",
                 # Nodes of 0.4.0 refuse an option that they do not know.
                 **({"changes": True} if changes else {}),
+                **({"without_erased": True} if without_erased else {}),
             }
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])

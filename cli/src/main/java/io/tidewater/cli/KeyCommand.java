@@ -47,6 +47,13 @@ final class KeyCommand {
         private List<String> delete = new ArrayList<>();
 
         @Option(
+                names = "--erase",
+                paramLabel = "TABLES",
+                split = ",",
+                description = "It may read their rows, and erase them for good.")
+        private List<String> erase = new ArrayList<>();
+
+        @Option(
                 names = "--admin",
                 paramLabel = "TABLES",
                 split = ",",
@@ -76,6 +83,9 @@ final class KeyCommand {
             if (!delete.isEmpty()) {
                 delete.forEach(request.putArray("delete")::add);
             }
+            if (!erase.isEmpty()) {
+                erase.forEach(request.putArray("erase")::add);
+            }
             admin.forEach(request.putArray("admin")::add);
             if (queriesPerSecond != null) {
                 request.put("queries_per_second", queriesPerSecond);
@@ -101,7 +111,8 @@ final class KeyCommand {
                 "created_at",
                 "queries_per_second",
                 "concurrent_queries",
-                "delete");
+                "delete",
+                "erase");
 
         @Mixin
         private ClusterOptions cluster;

@@ -40,6 +40,9 @@ final class SqlCommand extends Subcommand {
     @Option(names = "--changes", description = "With --since, also read the rows that have gone, whose _sign is -1.")
     private boolean changes;
 
+    @Option(names = "--without-erased", description = "With --at a cut from before an ERASE, read its other rows.")
+    private boolean withoutErased;
+
     @Option(
             names = "--format",
             paramLabel = "F",
@@ -70,6 +73,9 @@ final class SqlCommand extends Subcommand {
         after.forEach(options.putArray("after")::add);
         at.forEach(options.putArray("at")::add);
         since.forEach(options.putArray("since")::add);
+        if (withoutErased) {
+            options.put("without_erased", true);
+        }
         if (changes) {
             options.put("changes", true);
         }

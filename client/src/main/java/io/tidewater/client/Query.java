@@ -39,6 +39,7 @@ public final class Query {
     private List<Token> since = List.of();
     private @Nullable Level follow;
     private boolean changes;
+    private boolean withoutErased;
     private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
@@ -107,6 +108,13 @@ public final class Query {
         return copy;
     }
 
+    /** A read {@link #at} a cut from before an ERASE gives its other rows, in place of CUT_EXPIRED. */
+    public Query withoutErased() {
+        Query copy = copy();
+        copy.withoutErased = true;
+        return copy;
+    }
+
     /** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
     public Query staleOk() {
         Query copy = copy();
@@ -137,7 +145,8 @@ public final class Query {
     }
 
     QueryRequest toRequest(int timeoutMillis) {
-        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis, since, follow, changes);
+        return new QueryRequest(
+                sql, params, after, at, staleOk, level, timeoutMillis, since, follow, changes, withoutErased);
     }
 
     @Override
@@ -152,6 +161,7 @@ public final class Query {
         copy.since = since;
         copy.follow = follow;
         copy.changes = changes;
+        copy.withoutErased = withoutErased;
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;

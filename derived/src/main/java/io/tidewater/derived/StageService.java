@@ -61,6 +61,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final PieceReader reader;
     private final PieceRoute route;
     private final Sweeper sweeper;
+    private final ManifestFiles files;
     private final Task sweeping;
     private final Task trimming;
     private final Task copying;
@@ -96,13 +97,13 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping =
                 background.task("Deleting dropped views and indexes", Background.NO_TABLE, workers.waiting, sweeper);
-        ManifestFiles files = new ManifestFiles(parts.node().directory(), parts.cluster());
+        this.files = new ManifestFiles(parts.node().directory(), parts.cluster());
         this.copying = background
                 .task(
                         "Copying the manifests of views and indexes to the disk",
                         Background.NO_TABLE,
                         workers.waiting,
-                        () -> copyManifests(files))
+                        this::copyManifests)
                 .atMostEvery(COPY_MILLIS);
     }
 
@@ -230,7 +231,23 @@ public final class StageService implements DerivedStages, AutoCloseable {
         }
     }
 
-    private long copyManifests(ManifestFiles files) throws IOException {
+    @Override
+    public void deleteFormerPieces(long tableId) {
+        sweeper.sweep(tableId);
+    }
+
+    @Override
+    public void deleteFormerManifests() throws IOException {
+        copyManifests();
+    }
+
+    private long copyManifests() throws IOException {
+        synchronized (files) {
+            return updateFiles();
+        }
+    }
+
+    private long updateFiles() throws IOException {
         List<Derivation> stages;
         synchronized (this) {
             if (closed) {

@@ -1,19 +1,25 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.lake.catalog.ErasureConditions;
+import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.util.HashMap;
@@ -33,10 +39,17 @@ final class LakeCatalog implements Catalog {
     private final TableRoles roles;
     private final Cluster cluster;
     private final Threads threads;
+    private final ErasureConditions conditions;
     private final Supplier<OptionalLong> clock;
 
     LakeCatalog(
-            NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock, Cluster cluster) {
+            NodeCatalog versions,
+            TableRoles roles,
+            Threads threads,
+            Supplier<OptionalLong> clock,
+            Cluster cluster,
+            ErasureConditions conditions) {
+        this.conditions = conditions;
         this.cluster = cluster;
         this.clock = clock;
         this.versions = versions;
@@ -52,7 +65,37 @@ final class LakeCatalog implements Catalog {
     @Override
     public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
         PinnedVersion known = versions.pinKnown(tableId);
+        if (known != null && mayHaveRemovedRows(known)) {
+            known.close();
+            known = null;
+        }
         return known != null ? CompletableFuture.completedFuture(known) : pinCurrent(tableId, deadline);
+    }
+
+    /** Reads stop testing rows against an ERASE once their definition has it as removed. */
+    private boolean mayHaveRemovedRows(PinnedVersion version) {
+        TableDefinition own = version.root().table();
+        TablePlacement published = cluster.state().tables().get(own.id());
+        return published != null
+                && own.erasures().generation()
+                        < published.definition().erasures().generation();
+    }
+
+    @Override
+    public Erasure prepareErasure(
+            long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
+        return conditions.put(tableId, condition, footprint, deadline);
+    }
+
+    @Override
+    public ErasureCondition conditionOf(Erasure erasure, Deadline deadline) {
+        return conditions.get(erasure, deadline);
+    }
+
+    @Override
+    public int latestRewrittenErasure(long tableId) {
+        KnownVersion known = versions.newest(tableId);
+        return known == null ? 0 : known.root().table().erasures().rewriting();
     }
 
     @Override
@@ -61,6 +104,10 @@ final class LakeCatalog implements Catalog {
         threads.supply(() -> versions.pinCurrent(tableId, deadline)).whenComplete((pinned, failure) -> {
             if (failure != null) {
                 answer.completeExceptionally(TidewaterException.from(failure));
+            } else if (mayHaveRemovedRows(pinned)) {
+                pinned.close();
+                answer.completeExceptionally(new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "The store's version of the table is from before an ERASE"));
             } else if (!answer.complete(pinned)) {
                 // The caller has cancelled, and a pin that nobody closes would keep its files for ever.
                 pinned.close();
@@ -82,7 +129,8 @@ final class LakeCatalog implements Catalog {
 
     @Override
     public @Nullable TableVersion oldestVersionWith(long tableId, PositionRanges ranges) {
-        return versions.oldestWith(tableId, ranges);
+        PinnedVersion oldest = versions.oldestWith(tableId, ranges);
+        return oldest == null || mayHaveRemovedRows(oldest) ? null : oldest;
     }
 
     @Override

@@ -21,12 +21,15 @@ import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.Clocks;
+import io.tidewater.lake.upkeep.ErasingMerge;
 import io.tidewater.lake.upkeep.Janitor;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.lake.ErasedRowFinder;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.Scrubbing;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.node.NodeContext;
@@ -54,6 +57,7 @@ public final class LakePart implements AutoCloseable {
     private final SealWriter sealWriter;
     private final MergeWorker mergeWorker;
     private final boolean compacting;
+    private final long graceMillis;
     private final TableRoles roles;
     private final Janitor janitor;
     private final LakeCatalog catalog;
@@ -66,9 +70,11 @@ public final class LakePart implements AutoCloseable {
             ObjectStore store,
             FileCache cache,
             SealSource source,
-            ParquetFiles parquet) {
+            ParquetFiles parquet,
+            ErasedRowFinder finder) {
         LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
         this.compacting = settings.compactionEnabled();
+        this.graceMillis = settings.graceMillis();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.node = node;
         this.cluster = cluster;
@@ -83,12 +89,24 @@ public final class LakePart implements AutoCloseable {
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, cache, uploader);
         Clocks.serve(node.peers());
-        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, threads, sealWriter::isBehind);
+        this.mergeWorker = new MergeWorker(
+                node,
+                cache,
+                new ErasingMerge(parquet, finder, versions.erasureConditions()),
+                uploader,
+                settings,
+                threads,
+                sealWriter::isBehind);
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
         this.janitor = new Janitor(node, cluster, store, settings, threads);
-        this.catalog =
-                new LakeCatalog(versions, roles, threads, () -> Clocks.nowMillis(node.peers(), cluster), cluster);
+        this.catalog = new LakeCatalog(
+                versions,
+                roles,
+                threads,
+                () -> Clocks.nowMillis(node.peers(), cluster),
+                cluster,
+                versions.erasureConditions());
         this.durableTables = new StoredTables(cluster, node, versions, settings, janitor::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
@@ -100,8 +118,9 @@ public final class LakePart implements AutoCloseable {
             FileCache cache,
             SealSource source,
             HotTier hotTier,
-            ParquetFiles parquet) {
-        LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
+            ParquetFiles parquet,
+            ErasedRowFinder finder) {
+        LakePart part = new LakePart(node, cluster, store, cache, source, parquet, finder);
         VersionTracker.serve(node.peers(), part.versions);
         Witnesses.serve(node, part.versions, part.threads);
         PeerPlanners.serve(node, part.versions, part.threads);
@@ -121,6 +140,15 @@ public final class LakePart implements AutoCloseable {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public Scrubbing scrubbing() {
+        return new LakeScrubbing(node.directory(), versions, roles, mergeWorker);
+    }
+
+    /** The setting {@code gc.grace}. */
+    public long graceMillis() {
+        return graceMillis;
     }
 
     public DurableTables durableTables() {

@@ -18,6 +18,7 @@ import io.tidewater.lake.upkeep.Upkeep;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +106,17 @@ final class TableRoles implements AutoCloseable {
         return table == null ? "" : table.sealer().error();
     }
 
+    /** Fails unless this node is the table's committer. */
+    Upkeep upkeep(long tableId) {
+        return office(tableId).upkeep();
+    }
+
+    /** See {@link VersionTracker#scrub}. */
+    boolean scrubVersions(long tableId, int erasure) throws IOException {
+        Attendance table = tables.get(tableId);
+        return table != null && table.follower().scrub(erasure);
+    }
+
     boolean hasGap(long tableId) {
         Attendance table = tables.get(tableId);
         return table != null && table.sealer().hasGap();
@@ -174,12 +186,16 @@ final class TableRoles implements AutoCloseable {
     }
 
     private Committer committer(long tableId) {
+        return office(tableId).committer();
+    }
+
+    private Office office(long tableId) {
         Office office = offices.get(tableId);
         if (office == null) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "Node %s does not commit to table %d".formatted(node.nodeId(), tableId));
         }
-        return office.committer();
+        return office;
     }
 
     private void gauge(String name, String help, ToLongFunction<Upkeep> value) {

@@ -130,6 +130,25 @@ public final class LogPart implements AutoCloseable {
         world.watchCompaction(unmergedFiles);
     }
 
+    /** See {@link LogNode#retireFiles}. It blocks for a moment. */
+    public int retireFiles(long tableId, List<Long> boundary) {
+        return ask(() -> node.retireFiles(tableId, boundary), -1);
+    }
+
+    /** See {@link LogNode#deleteFilesThrough}. It blocks for a moment. */
+    public boolean deleteFilesThrough(int segment) {
+        return ask(() -> node.deleteFilesThrough(segment), false);
+    }
+
+    private <T> T ask(Supplier<T> onLogThread, T unlessRunning) {
+        if (!thread.isRunning()) {
+            return unlessRunning;
+        }
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        thread.submit(() -> answer.complete(onLogThread.get()), () -> answer.complete(unlessRunning), 0);
+        return Deadline.awaitWithoutLimit(answer);
+    }
+
     /** Completes with the cause if the log stops for good, as after a failed fsync. Only a new process can go on. */
     public CompletableFuture<Throwable> whenFailed() {
         return thread.failure().copy();

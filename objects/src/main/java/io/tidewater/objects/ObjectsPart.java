@@ -45,6 +45,11 @@ public final class ObjectsPart implements AutoCloseable {
         cache.dropErasedTables(background, cluster);
     }
 
+    /** See {@link DiskCache#dropDeleted}. */
+    public boolean dropDeletedCopies(long tableId, boolean isPurged) {
+        return cache.dropDeleted(tableId, isPurged);
+    }
+
     public ObjectStore store() {
         return client.store();
     }

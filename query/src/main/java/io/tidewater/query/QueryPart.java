@@ -32,6 +32,7 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.BatchedReads;
 import io.tidewater.sql.run.Coordinator;
@@ -41,6 +42,7 @@ import io.tidewater.sql.statement.Tokens;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -98,7 +100,17 @@ public final class QueryPart implements AutoCloseable {
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         ViewCompiler views = new ViewCompiler(engine);
         DerivedPart derived = DerivedPart.start(
-                new Neighbours(node, cluster, logs, hotTier, catalog, store, cache, engine, scans), views);
+                new Neighbours(
+                        node,
+                        cluster,
+                        logs,
+                        new UnerasedHotTier(hotTier, cluster),
+                        catalog,
+                        store,
+                        cache,
+                        engine,
+                        scans),
+                views);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches(), splits);
@@ -139,6 +151,16 @@ public final class QueryPart implements AutoCloseable {
 
     public SystemTable queries() {
         return coordinator.queries();
+    }
+
+    /** See {@link Coordinator#statementsOn}. */
+    public List<String> statementsOn(Predicate<TableDefinition> test) {
+        return coordinator.statementsOn(test);
+    }
+
+    /** See {@link Coordinator#forgetStatements}. */
+    public void forgetStatements(long tableId) {
+        coordinator.forgetStatements(tableId);
     }
 
     public ShortReads shortReads() {

@@ -29,6 +29,8 @@ import io.tidewater.server.binary.NativeEndpoints;
 import io.tidewater.server.console.ConsoleActivity;
 import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
+import io.tidewater.server.erase.Erasing;
+import io.tidewater.server.erase.NodeParts;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.observe.AnswerTimes;
 import io.tidewater.server.observe.ClusterTables;
@@ -157,7 +159,14 @@ public final class Node implements AutoCloseable {
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
         EnginePart engine = own(interposer.startEngine(context, objects.cache()));
         LakePart lake = own(LakePart.start(
-                context, cluster, store, objects.cache(), log.sealSource(), log.hotTier(), engine.parquetFiles()));
+                context,
+                cluster,
+                store,
+                objects.cache(),
+                log.sealSource(),
+                log.hotTier(),
+                engine.parquetFiles(),
+                engine.erasedRowFinder()));
         durableTables.complete(lake.durableTables());
         context.background().pacer().watchSyncs(log.logs()::diskDelayNanos);
         log.watchCompaction(lake::freshFileCount);
@@ -237,7 +246,8 @@ public final class Node implements AutoCloseable {
                 stages,
                 query.sql(),
                 stages.forClients(query.shortReads()),
-                own(new Workers(own.cores())));
+                own(new Workers(own.cores())),
+                own(new Erasing(new NodeParts(context, cluster, log, objects, lake, query))));
         new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new Tickets(context, routes), routes);

@@ -152,6 +152,16 @@ record Conversation(String name, int port, List<Step> steps) {
 
     private static QueryRequest query(String sql, @Nullable Level follow, int timeoutMillis) {
         return new QueryRequest(
-                sql, List.of(), List.of(), List.of(), false, Level.REPLICATED, timeoutMillis, List.of(), follow, false);
+                sql,
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                Level.REPLICATED,
+                timeoutMillis,
+                List.of(),
+                follow,
+                false,
+                false);
     }
 }

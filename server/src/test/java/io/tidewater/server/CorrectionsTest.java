@@ -531,9 +531,8 @@ class CorrectionsTest {
         assertThat(loaded.status()).isEqualTo(400);
         assertThat(loaded.text()).contains("has a primary key");
         assertThat(cluster.send(cluster.request(0, tables)).text()).doesNotContain("closed");
-        assertThatThrownBy(() -> run("ERASE FROM closed WHERE k = 1")).hasMessageContaining("not supported yet");
         assertThatThrownBy(() -> run("INSERT INTO closed VALUES (NULL)")).hasMessageContaining("NULL");
-        for (String stage : List.of("resolved", "published", "erased")) {
+        for (String stage : List.of("resolved", "published")) {
             assertThatThrownBy(() ->
                             client.whenReached(stage, List.of(cutOf("closed"))).join())
                     .hasMessageContaining("stage");

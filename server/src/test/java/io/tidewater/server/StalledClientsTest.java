@@ -167,6 +167,7 @@ class StalledClientsTest {
                 3_600_000,
                 List.of(),
                 Level.REPLICATED,
+                false,
                 false);
         String followers = "SELECT count(*) FROM system.queries WHERE sql = 'SELECT * FROM quiet' AND state = '%s'";
         Socket socket = send(NATIVE, nativeHello(), nativeCall(ClientProtocol.QUERY, 1, follow));

@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Takes and restores backups through the store alone, so it works whether or not the cluster runs. */
 public final class Backups implements AutoCloseable {
@@ -185,7 +186,11 @@ public final class Backups implements AutoCloseable {
         Set<String> copied = ConcurrentHashMap.newKeySet();
         Map<String, Long> checksums = new TreeMap<>();
         for (TableImages.Image table : tables) {
-            images.partsOf(table, Footer::verifyWhole)
+            Stream.concat(
+                            selection.record().tables().stream()
+                                    .filter(defined -> defined.id() == table.tableId())
+                                    .flatMap(TableImages::partsOf),
+                            images.partsOf(table, Footer::verifyWhole))
                     .gather(Gatherers.mapConcurrent(PARALLEL_FILES, part -> {
                         String key = part.key();
                         Long known = held.get(key);

@@ -71,6 +71,7 @@ record Selection(ClusterRecord record, List<TableImages.Image> images) {
                 false,
                 table.dropped(),
                 table.primaryKey(),
-                table.deletions());
+                table.deletions(),
+                table.erasures());
     }
 }

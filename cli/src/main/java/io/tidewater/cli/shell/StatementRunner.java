@@ -76,7 +76,11 @@ public final class StatementRunner {
         if (answer.has("token")) {
             out.println("%s %s, %s%s. Token: %s"
                     .formatted(
-                            answer.path("command").asText().equals("DELETE") ? "Deleted" : "Wrote",
+                            switch (answer.path("command").asText()) {
+                                case "DELETE" -> "Deleted";
+                                case "ERASE" -> "Erased";
+                                default -> "Wrote";
+                            },
                             count,
                             answer.path("level").asText(),
                             time,

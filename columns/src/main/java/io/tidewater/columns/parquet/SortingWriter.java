@@ -5,6 +5,7 @@ import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
 import io.tidewater.columns.parquet.Layout.Group;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
@@ -45,7 +46,15 @@ final class SortingWriter implements AutoCloseable {
      *
      * @param maxEncodedBytes the most that encoded chunks may take, unless they are one row's
      */
-    record Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes) {}
+    record Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes, PositionRanges erased) {
+        Plan(FileColumns columns, Floors floors, Filing filing, long maxEncodedBytes) {
+            this(columns, floors, filing, maxEncodedBytes, PositionRanges.EMPTY);
+        }
+
+        Plan without(PositionRanges rows) {
+            return new Plan(columns, floors, filing, maxEncodedBytes, rows);
+        }
+    }
 
     /** The rows {@code order[from..to)}. */
     private record Day(long day, int from, int to) {}
@@ -197,12 +206,15 @@ final class SortingWriter implements AutoCloseable {
         int rows = slice.rowCount();
         Column timeColumn = plan.columns().table().timeColumn().orElse(null);
         Removal removal = Removal.of(timeColumn, plan.floors());
-        if (timeColumn == null || (plan.filing().count() == 1 && removal == null)) {
+        if (plan.erased().isEmpty() && (timeColumn == null || (plan.filing().count() == 1 && removal == null))) {
             return List.of(new Day(plan.filing().dayAt().applyAsLong(0), 0, rows));
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(removal);
+        if (!plan.erased().isEmpty()) {
+            removed.or(erasedRows());
+        }
         Filing filing = plan.filing();
-        char[] files = filesOf(timeColumn);
+        char[] files = timeColumn == null ? new char[rows] : filesOf(timeColumn);
         removed.stream().forEach(row -> files[row] = (char) filing.count());
         int[] starts = space.sorter.regroup(files, filing.count() + 1, space.order, rows);
         return IntStream.range(0, filing.count())
@@ -225,6 +237,16 @@ final class SortingWriter implements AutoCloseable {
             for (int at = 0; at < old.length; at++) {
                 rows.set(old[at], removed.floors().removes((int) partitions[at], positions[at], oldTimes[at]));
             }
+        }
+        return rows;
+    }
+
+    private BitSet erasedRows() throws IOException {
+        long[] partitions = Arrays.copyOf(load(Column.PARTITION).words, slice.rowCount());
+        long[] positions = load(Column.POSITION).words;
+        BitSet rows = new BitSet();
+        for (int row = 0; row < partitions.length; row++) {
+            rows.set(row, plan.erased().contains((int) partitions[row], positions[row]));
         }
         return rows;
     }

@@ -2,6 +2,7 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.parquet.SortingWriter.Plan;
 import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotRows;
@@ -109,7 +110,7 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
-        try (Merging merging = new Merging(table, how.targetFileBytes())) {
+        try (Merging merging = new Merging(table, how.targetFileBytes(), how.erased())) {
             return merging.run(inputs, how);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot merge files of table %s: %s".formatted(table.name(), e), e);
@@ -126,11 +127,13 @@ public final class TableFiles implements ParquetFiles {
 
         private final TableDefinition table;
         private final long targetBytes;
+        private final PositionRanges erased;
         private final Deque<Range> left = new ArrayDeque<>();
         private final List<Written> results = new ArrayList<>();
         private final Set<Path> unclaimed = new HashSet<>();
 
-        Merging(TableDefinition table, long targetBytes) {
+        Merging(TableDefinition table, long targetBytes, PositionRanges erased) {
+            this.erased = erased;
             this.table = table;
             this.targetBytes = targetBytes;
         }
@@ -198,7 +201,8 @@ public final class TableFiles implements ParquetFiles {
             BulkPacer paced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES ? pacer : null;
             long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, Outputs.ONE_FILE - 1);
             try (Outputs outputs = new Outputs(plan.columns(), newPath, fileBytes, paced)) {
-                List<Written> written = write(plan, slices, outputs, pool::forBackground, mergeSpaces, paced);
+                List<Written> written =
+                        write(plan.without(erased), slices, outputs, pool::forBackground, mergeSpaces, paced);
                 written.forEach(file -> unclaimed.add(file.path()));
                 return written;
             }

@@ -66,6 +66,9 @@ final class Leases {
             if (isFloorStep(now, next)) {
                 return next.floorCount() != now.floorCount() && !isKnownDue(now.id());
             }
+            if (isErasureStep(now, next)) {
+                return false;
+            }
         }
         // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
         // once.
@@ -155,6 +158,12 @@ final class Leases {
                 && after.equals(before.withFloors(after.floorCount(), after.floorIsDue()));
     }
 
+    /** The progress of ERASEs that are in force already. A node that has missed it gives the same rows. */
+    private static boolean isErasureStep(TableDefinition before, TableDefinition after) {
+        return !after.erasures().equals(before.erasures())
+                && after.erasures().latest() == before.erasures().latest();
+    }
+
     /** A new table alone changes none: a node asks the controller before it calls a name unknown. */
     private static boolean changesMeaning(Draft draft) {
         return !draft.credentials().equals(draft.base().credentials())
@@ -162,7 +171,8 @@ final class Leases {
                     Draft.Table after = draft.tables().get(before.definition().id());
                     return after == null
                             || !(after.definition().equals(before.definition())
-                                    || isFloorStep(before.definition(), after.definition()));
+                                    || isFloorStep(before.definition(), after.definition())
+                                    || isErasureStep(before.definition(), after.definition()));
                 });
     }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param since the tables of these cuts are read only from there on
  * @param follow if given, the result is read at this stage's watermark, once that has passed {@code since}
  * @param changes whether it also reads the rows that have gone since then, and each row has a {@code _sign}
+ * @param withoutErased whether a cut from before an ERASE gives its other rows, in place of CUT_EXPIRED
  */
 public record QueryRequest(
         String sql,
@@ -33,7 +34,8 @@ public record QueryRequest(
         int timeoutMillis,
         List<Token> since,
         @Nullable Level follow,
-        boolean changes) {
+        boolean changes,
+        boolean withoutErased) {
     private static final int MAX_DECIMAL_DIGITS = 38;
 
     public QueryRequest {
@@ -53,14 +55,24 @@ public record QueryRequest(
             boolean staleOk,
             Level level,
             int timeoutMillis) {
-        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false);
+        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null, false, false);
     }
 
     /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
     public QueryRequest begunAt(long nanos) {
         long leftMillis = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
         return new QueryRequest(
-                sql, params, after, at, staleOk, level, (int) Math.max(0, leftMillis), since, follow, changes);
+                sql,
+                params,
+                after,
+                at,
+                staleOk,
+                level,
+                (int) Math.max(0, leftMillis),
+                since,
+                follow,
+                changes,
+                withoutErased);
     }
 
     /** Whether it reads all rows up to a fresh cut, and asks for nothing else of its cut but its tokens. */
@@ -75,7 +87,8 @@ public record QueryRequest(
     }
 
     public QueryRequest withStatement(String text, List<@Nullable Object> values) {
-        return new QueryRequest(text, values, after, at, staleOk, level, timeoutMillis, since, follow, changes);
+        return new QueryRequest(
+                text, values, after, at, staleOk, level, timeoutMillis, since, follow, changes, withoutErased);
     }
 
     /**

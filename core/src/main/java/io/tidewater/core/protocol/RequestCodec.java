@@ -31,8 +31,8 @@ final class RequestCodec implements Codec<QueryRequest> {
         Fields.writeList(out, request.since(), RequestCodec::writeToken);
         out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
         // Clients of 0.4.0 end here.
-        if (request.changes()) {
-            out.writeBoolean(true);
+        if (request.changes() || request.withoutErased()) {
+            out.writeBoolean(request.changes()).writeBoolean(request.withoutErased());
         }
     }
 
@@ -48,6 +48,7 @@ final class RequestCodec implements Codec<QueryRequest> {
                 in.readInt(),
                 Fields.readList(in, RequestCodec::readToken),
                 levelOrNull(in.readByte()),
+                in.isReadable() && in.readBoolean(),
                 in.isReadable() && in.readBoolean());
     }
 

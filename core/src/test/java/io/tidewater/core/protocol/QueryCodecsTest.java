@@ -37,6 +37,7 @@ class QueryCodecsTest {
                 250,
                 List.of(cut(4)),
                 Level.REPLICATED,
+                true,
                 true);
         Codec<QueryRequest> binary = ClientProtocol.QUERY.request();
 

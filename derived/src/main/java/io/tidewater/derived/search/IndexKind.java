@@ -67,7 +67,7 @@ public final class IndexKind implements PieceKind {
     }
 
     public static long storageId(IndexDefinition index) {
-        return index.id() ^ (Words.RULES_VERSION << 40);
+        return index.id() ^ (Words.RULES_VERSION << 40) ^ index.rebuilds();
     }
 
     /** The same column under a name that SQL need not quote. */

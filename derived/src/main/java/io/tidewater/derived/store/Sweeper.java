@@ -38,10 +38,20 @@ public final class Sweeper implements Task.Step {
 
     @Override
     public long run() {
-        List<StageId> dropped = storedStages();
+        return sweep(StageId.ROOT) || lateUploads.getAndSet(false) ? waitMillis : Task.SLEEP;
+    }
+
+    /** The same for one table, at once. Any thread may call. */
+    public void sweep(long tableId) {
+        sweep("%s%x/".formatted(StageId.ROOT, tableId));
+    }
+
+    /** Returns whether it found any. */
+    private boolean sweep(String prefix) {
+        List<StageId> dropped = storedStages(prefix);
         dropped.removeIf(stage -> isDefined.test(cluster.state(), stage));
         if (dropped.isEmpty()) {
-            return lateUploads.getAndSet(false) ? waitMillis : Task.SLEEP;
+            return false;
         }
         Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
         ClusterState current = deadline.await(cluster.refresh(deadline));
@@ -55,15 +65,13 @@ public final class Sweeper implements Task.Step {
             }
         }
         undeleted.requireNone();
-        return waitMillis;
+        return true;
     }
 
-    private List<StageId> storedStages() {
+    private List<StageId> storedStages(String prefix) {
         List<StageId> stages = new ArrayList<>();
         String after = "";
-        for (List<String> page = listing.page(StageId.ROOT, after);
-                !page.isEmpty();
-                page = listing.page(StageId.ROOT, after)) {
+        for (List<String> page = listing.page(prefix, after); !page.isEmpty(); page = listing.page(prefix, after)) {
             page.stream().flatMap(key -> StageId.ofKey(key).stream()).distinct().forEach(stages::add);
             // The tilde sorts after every name in a stage's folder, so the next page starts at the next stage.
             after = StageId.ofKey(page.getLast())

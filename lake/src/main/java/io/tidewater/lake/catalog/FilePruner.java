@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells from statistics alone which manifests and files cannot hold a wanted row. */
-final class FilePruner {
+public final class FilePruner {
     private record Check(int fieldId, Predicate<ColumnBounds> mayMatch) {}
 
     private final List<Check> checks = new ArrayList<>();
@@ -30,7 +30,7 @@ final class FilePruner {
     private boolean limitsTime;
 
     /** Rows that {@code afterVersion} already held are not wanted. */
-    FilePruner(TableDefinition table, List<ColumnFilter> filters, long afterVersion) {
+    public FilePruner(TableDefinition table, List<ColumnFilter> filters, long afterVersion) {
         this.afterVersion = afterVersion;
         nullFieldIds = filters.stream()
                 .filter(ColumnFilter::onlyNulls)
@@ -60,12 +60,12 @@ final class FilePruner {
         }
     }
 
-    boolean mayMatch(ManifestRef ref) {
+    public boolean mayMatch(ManifestRef ref) {
         return ref.lastSourceVersion() > afterVersion
                 && (!limitsTime || !ref.shelf().byDay() || (ref.firstDay() <= lastDay && firstDay <= ref.lastDay()));
     }
 
-    boolean mayMatch(FileEntry entry) {
+    public boolean mayMatch(FileEntry entry) {
         if (entry.sourceVersion() <= afterVersion) {
             return false;
         }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The newest version of one table that this node knows, and the pins on it and on older ones. Any thread may call. */
@@ -82,6 +83,10 @@ final class KnownTable {
             remembered.putAll(history);
             replacedCount = history.lastKey();
         }
+    }
+
+    synchronized void forgetRemembered(Predicate<Root> test) {
+        remembered.values().removeIf(version -> test.test(version.root()));
     }
 
     /** Null if only the newest version covers the ranges, or none does. */

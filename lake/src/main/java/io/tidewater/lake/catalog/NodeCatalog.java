@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The versions that this node knows, of all tables. Only committed versions of its own incarnation come here, so they form one history. */
@@ -97,6 +98,10 @@ public final class NodeCatalog {
         return incarnation;
     }
 
+    public ErasureConditions erasureConditions() {
+        return new ErasureConditions(store.objects(), files);
+    }
+
     public TableStore store() {
         return store;
     }
@@ -124,6 +129,10 @@ public final class NodeCatalog {
     public @Nullable PinnedVersion oldestWith(long tableId, PositionRanges ranges) {
         KnownVersion known = table(tableId).oldestWith(ranges);
         return known == null ? null : new PinnedVersion(known, planners, () -> {});
+    }
+
+    void forgetRemembered(long tableId, Predicate<Root> test) {
+        table(tableId).forgetRemembered(test);
     }
 
     History history(long tableId) {

@@ -20,7 +20,7 @@ import java.util.Objects;
  * the store is down. Any committed version gives exact answers or errors, so it may be old.
  */
 public final class SavedVersion {
-    private static final String FOLDER = "catalog";
+    static final String FOLDER = "catalog";
     private static final String NUMBERS = "seen";
     private static final long INTERVAL_MILLIS = 10_000;
     private static final long SPARE_INTERVAL_MILLIS = 60_000;
@@ -123,6 +123,11 @@ public final class SavedVersion {
         file.read()
                 .filter(content -> content.incarnation() == incarnation || content.incarnation() == 0)
                 .ifPresent(content -> catalog.adopt(content.root(), content.manifests()));
+    }
+
+    /** The file is gone, so the same version is worth saving again. */
+    synchronized void markLost() {
+        savedVersion = 0;
     }
 
     synchronized void delete() {

@@ -18,6 +18,8 @@ import java.util.Optional;
 
 /** A record about a table's versions on this node's disk. It is only a copy, so failures are reported and not thrown. */
 record VersionFile<T>(Path path, Class<T> type) {
+    static final String UNFINISHED = ".next";
+
     /** Parsing takes several times the size. Releases before 0.4.0 saved bounds for every column, without any limit. */
     private static final int MAX_HEAP_DIVISOR = 12;
 
@@ -25,7 +27,7 @@ record VersionFile<T>(Path path, Class<T> type) {
     void write(T content) {
         try {
             Path folder = Files.createDirectories(path.getParent());
-            Path next = folder.resolve(path.getFileName() + ".next");
+            Path next = folder.resolve(path.getFileName() + UNFINISHED);
             Files.write(next, SideFile.VERSION.wrap(List.of(Records.toBytes(content))));
             force(next, StandardOpenOption.WRITE);
             Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);

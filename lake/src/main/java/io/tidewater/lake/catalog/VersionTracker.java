@@ -14,9 +14,13 @@ import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * poll on its parent. The store is read only when the committer cannot be heard.
  */
 public final class VersionTracker implements AutoCloseable {
+    private static final String HISTORY_FOLDER = "history";
     private static final int FAN_OUT = 16;
     private static final long HOLD_MILLIS = 5_000;
     private static final long SLACK_MILLIS = 2_000;
@@ -63,6 +68,7 @@ public final class VersionTracker implements AutoCloseable {
     private final Task task;
     private volatile Sources sources;
     private volatile boolean recalled;
+    private long leastToSave;
 
     // Owned by the task.
     private @Nullable CompletableFuture<Void> nextPin;
@@ -74,8 +80,8 @@ public final class VersionTracker implements AutoCloseable {
         this.catalog = catalog;
         this.saved = new SavedVersion(node.directory(), tableId, state.incarnation());
         this.seen = new SeenRecords(node.directory(), tableId, state.incarnation());
-        this.history =
-                new VersionFile<>(node.directory().resolve("history").resolve(Long.toString(tableId)), History.class);
+        this.history = new VersionFile<>(
+                node.directory().resolve(HISTORY_FOLDER).resolve(Long.toString(tableId)), History.class);
         this.sources = sources(state, tableId, node.nodeId());
         this.task = node.background().task("Following the catalog", tableId, threads, this::step);
         task.wake();
@@ -222,8 +228,37 @@ public final class VersionTracker implements AutoCloseable {
     private synchronized void save(KnownVersion known, boolean now) {
         seen.note(known.root());
         saved.setSpare(sources.isSpare());
-        if (saved.save(known, now) && recalled) {
+        if (known.version() >= leastToSave && saved.save(known, now) && recalled) {
             history.write(catalog.history(tableId));
+        }
+    }
+
+    /**
+     * Replaces this node's copies of versions from before an ERASE was removed, whose bounds may be erased values.
+     *
+     * @return false if it does not know a later version yet
+     */
+    public synchronized boolean scrub(int erasure) throws IOException {
+        KnownVersion known = catalog.newest(tableId);
+        Predicate<Root> isEarlier = root -> root.table().erasures().removed() < erasure;
+        if (!recalled || known == null || isEarlier.test(known.root())) {
+            return false;
+        }
+        leastToSave = known.version();
+        catalog.forgetRemembered(tableId, isEarlier);
+        // A failure to write is only reported, and would leave the old copies.
+        deleteCopies(node.directory(), tableId);
+        saved.markLost();
+        save(known, true);
+        return true;
+    }
+
+    /** Deletes a node's copies of a table's versions, also those that a crash has left half written. */
+    public static void deleteCopies(Path nodeDirectory, long tableId) throws IOException {
+        for (String folder : List.of(SavedVersion.FOLDER, HISTORY_FOLDER)) {
+            for (String suffix : List.of("", VersionFile.UNFINISHED)) {
+                Files.deleteIfExists(nodeDirectory.resolve(folder).resolve(tableId + suffix));
+            }
         }
     }
 

@@ -17,7 +17,8 @@ public sealed interface Change {
                 replace.outputs().stream().map(FileEntry::key).toList();
             case Fold fold ->
                 fold.replacement().stream().map(Root.StateFile::key).toList();
-            case Define _, ProposeFloor _, AdoptFloor _, Expire _, Condemn _, RotateSnapshots _ -> List.of();
+            case Define _, ProposeFloor _, AdoptFloor _, Expire _, Condemn _, RotateSnapshots _, EndSnapshots _ ->
+                List.of();
         };
     }
 
@@ -38,7 +39,7 @@ public sealed interface Change {
      */
     record Append(List<Span> spans, byte[] state, List<FileEntry> files) implements Change {}
 
-    /** Swaps files for others that hold the same rows, apart from any under a retention floor. */
+    /** Swaps files for others that hold the same rows, apart from any that are erased or under a retention floor. */
     record Replace(List<FileEntry> inputs, List<FileEntry> outputs) implements Change {}
 
     /** Creates the table, or takes a later revision of its definition. */
@@ -66,4 +67,7 @@ public sealed interface Change {
 
     /** Brings the long-lived snapshots up to date on a table that has no other commits. */
     record RotateSnapshots() implements Change {}
+
+    /** Gives up the long-lived snapshots, which may have erased rows. The new version becomes the only one. */
+    record EndSnapshots() implements Change {}
 }

@@ -60,6 +60,7 @@ public final class CommitPlan {
 
     private long condemnedBelow;
     private boolean addsRows;
+    private boolean endsSnapshots;
     private boolean changed;
 
     /** {@code manifests} gives the content of the base's manifests. */
@@ -91,6 +92,10 @@ public final class CommitPlan {
             case Change.Fold fold -> fold(fold);
             case Change.Condemn(long belowVersion) -> condemn(belowVersion);
             case Change.RotateSnapshots() -> true;
+            case Change.EndSnapshots() -> {
+                endsSnapshots = true;
+                yield true;
+            }
         };
         if (taken) {
             changed = true;
@@ -155,7 +160,9 @@ public final class CommitPlan {
     private boolean replace(Change.Replace replace) {
         long lostRows = rows(replace.inputs()) - rows(replace.outputs());
         if (lostRows < 0
-                || (lostRows > 0 && floors.isEmpty())
+                || (lostRows > 0
+                        && floors.isEmpty()
+                        && table.erasures().inRewrite().isEmpty())
                 || replace.outputs().stream().anyMatch(output -> isCondemned(output.key()))
                 || !layout.remove(replace.inputs())) {
             return false;
@@ -272,7 +279,7 @@ public final class CommitPlan {
                 floors,
                 proposal,
                 condemnedBelow,
-                History.keep(base.kept(), snapshot, settings.snapshotRetentionMillis()),
+                History.keep(endsSnapshots ? List.of() : base.kept(), snapshot, settings.snapshotRetentionMillis()),
                 History.landmarks(base.landmarks(), commit));
         objects.put(Keys.root(table.id(), commit), root.toBytes());
         objects.put(Keys.manifestList(table.id(), commit), ManifestList.encode(root, locate));

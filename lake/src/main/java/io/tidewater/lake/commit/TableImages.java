@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.ErasureConditions;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Damage;
@@ -114,6 +115,12 @@ public final class TableImages {
                             }
                             ofContent.requireIntact(copy);
                         })));
+    }
+
+    /** The objects that a definition needs besides: the conditions of its pending ERASEs. */
+    public static Stream<Part> partsOf(TableDefinition table) {
+        return table.erasures().pending().stream()
+                .map(erasure -> new Part(erasure.conditionKey(), copy -> ErasureConditions.parse(erasure, copy)));
     }
 
     public TableDefinition definitionIn(Image image) {

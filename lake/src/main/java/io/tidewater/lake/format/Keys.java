@@ -46,6 +46,16 @@ public final class Keys {
         return table(tableId) + "loans";
     }
 
+    /** The folder with the conditions of a table's ERASEs, which garbage collection leaves alone. */
+    public static String erasures(long tableId) {
+        return table(tableId) + "erasures/";
+    }
+
+    /** Its {@link #version} is the schema version. */
+    public static String erasure(long tableId, int schemaVersion, long nonce) {
+        return erasures(tableId) + stem(schemaVersion, nonce);
+    }
+
     public static String dropped(long tableId) {
         return DROPPED + HEX.toHexDigits(tableId);
     }

@@ -5,6 +5,7 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.format.Loans;
 import io.tidewater.spi.objects.Undeleted;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
@@ -43,7 +44,10 @@ final class Collector implements AutoCloseable {
 
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Threads.nowMillis());
-        if (garbage.deletable(horizon, lent()).size() >= (duty.committer().isTrickling() ? MIN_TRICKLE_KEYS : 1)) {
+        Erasures erasures = current.root().table().erasures();
+        boolean isErasing = erasures.scrubbed() < erasures.removed();
+        if (garbage.deletable(horizon, lent()).size()
+                >= (duty.committer().isTrickling() && !isErasing ? MIN_TRICKLE_KEYS : 1)) {
             List<Garbage.Versions> inUse = new ArrayList<>(pins.ask(horizon.version(), current.version()));
             // In this order, since a node gives up its pin once it has stored the loan.
             loans = lender.loans(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));

@@ -7,7 +7,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
@@ -67,8 +66,10 @@ final class Compactor implements AutoCloseable {
     private final CommitterTerm duty;
     private final MergePolicy policy;
     private final Expirer expirer;
+    private final ErasedFiles erased;
     private final Task task;
     private final Trouble expiring;
+    private final Trouble erasing;
     private final Trouble merging;
     private final Trouble parking;
     private volatile long debtBytes;
@@ -89,6 +90,8 @@ final class Compactor implements AutoCloseable {
     Compactor(CommitterTerm duty) {
         this.duty = duty;
         this.expirer = new Expirer(duty);
+        this.erased = new ErasedFiles(duty.catalog().erasureConditions());
+        this.erasing = duty.node().background().trouble("Finding files with erased rows", duty.tableId());
         this.policy = new MergePolicy(duty.settings());
         this.expiring = duty.node().background().trouble("Applying retention", duty.tableId());
         this.merging = duty.node().background().trouble("Merging files", duty.tableId());
@@ -119,6 +122,11 @@ final class Compactor implements AutoCloseable {
     /** No running merge writes files with a basis below this. */
     long oldestBasis() {
         return oldestBasis;
+    }
+
+    /** See {@link ErasedFiles#rewritten}. */
+    int rewrittenErasure() {
+        return erased.rewritten();
     }
 
     private void reap() {
@@ -207,6 +215,8 @@ final class Compactor implements AutoCloseable {
             policy.setTrickling(duty.committer().isTrickling());
             due.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
         }
+        List<MergePolicy.Job> onlyErasing = erase(version, busy, due, JOBS_PER_LANE * nodes);
+        due.addAll(onlyErasing);
         List<MergePolicy.Job> jobs = afterSetbacks(root, due, parked);
         // A merge that works says nothing about another that does not.
         boolean anyFailing =
@@ -224,7 +234,13 @@ final class Compactor implements AutoCloseable {
                         running.stream().map(Running::job).toList();
                 if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)
                         && !setbacks.isPaused(job, Threads.nowMillis())) {
-                    chooseWorker(job).ifPresent(worker -> start(root, job, worker, jobs.size() == 1));
+                    chooseWorker(job)
+                            .ifPresent(worker -> start(
+                                    root,
+                                    job,
+                                    worker,
+                                    jobs.size() == 1 && !erased.isSearching(),
+                                    onlyErasing.contains(job)));
                 }
             }
         }
@@ -236,9 +252,12 @@ final class Compactor implements AutoCloseable {
         // A result that waits to share a trickle's next commit needs no watching.
         boolean isWatching = running.stream()
                 .anyMatch(job -> !job.call().isDone() || !duty.committer().isTrickling());
-        boolean isIdle = jobs.isEmpty() && !isWatching && parked.isEmpty() && !outdated.isSearching();
+        boolean isIdle =
+                jobs.isEmpty() && !isWatching && parked.isEmpty() && !outdated.isSearching() && !erased.isSearching();
         long pauseMillis = isIdle ? idleMillis(root) : ROUND_MILLIS;
-        return expiring.error().isEmpty() ? pauseMillis : Math.min(pauseMillis, RETRY_MILLIS);
+        return expiring.error().isEmpty() && erasing.error().isEmpty()
+                ? pauseMillis
+                : Math.min(pauseMillis, RETRY_MILLIS);
     }
 
     /** Merges go on while retention fails, since files that pile up would stop the table's writes. */
@@ -249,6 +268,21 @@ final class Compactor implements AutoCloseable {
             return toRewrite;
         } catch (RuntimeException e) {
             expiring.failed(e);
+            return List.of();
+        }
+    }
+
+    /** Jobs for some of the files that may have erased rows, and that no other merge will rewrite. */
+    private List<MergePolicy.Job> erase(KnownVersion version, Set<String> busy, List<MergePolicy.Job> due, int count) {
+        due.forEach(job -> job.inputs().forEach(input -> busy.add(input.key())));
+        try {
+            List<FileEntry> suspects = erased.next(version, busy, count);
+            erasing.succeeded();
+            return suspects.stream()
+                    .map(entry -> policy.job(version.root(), List.of(entry)))
+                    .toList();
+        } catch (RuntimeException e) {
+            erasing.failed(e);
             return List.of();
         }
     }
@@ -323,7 +357,7 @@ final class Compactor implements AutoCloseable {
     }
 
     /** A merge that is {@code alone} holds up no other while its result waits for a commit. */
-    private void start(Root root, MergePolicy.Job job, String worker, boolean alone) {
+    private void start(Root root, MergePolicy.Job job, String worker, boolean alone, boolean onlyErases) {
         Member member = duty.cluster().state().members().get(worker);
         long timeoutMillis = setbacks.timeoutMillis(job, 2 * Uploader.timeoutMillis(job.bytes()));
         Deadline timeLimit = Deadline.afterMillis(timeoutMillis);
@@ -332,15 +366,26 @@ final class Compactor implements AutoCloseable {
                 .call(
                         worker,
                         MergeWorker.MERGE,
-                        new MergeWorker.Order(root.table(), root.version(), job),
+                        new MergeWorker.Order(root.table(), root.version(), job, onlyErases),
                         Math.min(timeoutMillis, Integer.MAX_VALUE));
-        CompletableFuture<Committer.Verdict> done = call.thenApply(merged -> {
+        CompletableFuture<Void> done = call.thenApply(merged -> {
                     if (merged.failure() != null) {
                         throw merged.failure().toException();
                     }
                     return new Change.Replace(job.inputs(), merged.outputs());
                 })
-                .thenCompose(alone ? duty.committer()::submitThriftily : duty.committer()::submit);
+                .thenCompose(replace -> {
+                    if (onlyErases
+                            && replace.uploads()
+                                    .contains(job.inputs().getFirst().key())) {
+                        erased.noteClean(root.table(), job.inputs());
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    return (alone
+                                    ? duty.committer().submitThriftily(replace)
+                                    : duty.committer().submit(replace))
+                            .thenAccept(_ -> {});
+                });
         Setbacks.Worker run = new Setbacks.Worker(worker, member == null ? 0 : member.runId());
         running.add(new Running(job, run, root.version(), timeLimit, call, done));
         done.thenRun(task::wake);
@@ -370,6 +415,7 @@ final class Compactor implements AutoCloseable {
     public void close() {
         task.close();
         expiring.close();
+        erasing.close();
         merging.close();
         parking.close();
     }

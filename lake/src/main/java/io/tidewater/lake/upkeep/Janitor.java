@@ -152,7 +152,9 @@ public final class Janitor implements AutoCloseable {
         AtomicBoolean found = new AtomicBoolean();
         AtomicReference<Undeleted> undeleted = new AtomicReference<>(Undeleted.NONE);
         store.forEachPage(Keys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
-            List<String> objects = keys.stream().filter(Keys::isVersioned).toList();
+            List<String> objects = keys.stream()
+                    .filter(key -> Keys.isVersioned(key) || key.startsWith(Keys.erasures(tableId)))
+                    .toList();
             if (!objects.isEmpty()) {
                 found.set(true);
                 if (isBuried(tableId)) {

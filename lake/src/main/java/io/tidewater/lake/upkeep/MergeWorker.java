@@ -10,6 +10,7 @@ import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ErasedRowFinder;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
@@ -41,8 +42,11 @@ public final class MergeWorker implements AutoCloseable {
     /** For each thread: one job at work, one fetching or uploading, and one waiting. */
     private static final int JOBS_PER_THREAD = 3;
 
-    /** {@code basis} is the version at which the job was planned. */
-    record Order(TableDefinition table, long basis, MergePolicy.Job job) {}
+    /**
+     * @param basis the version at which the job was planned
+     * @param onlyErases if so, and the inputs have no erased row, they are themselves the outputs
+     */
+    record Order(TableDefinition table, long basis, MergePolicy.Job job, boolean onlyErases) {}
 
     /** A merge that fails is answered too, so that a call which fails means a worker that is lost. */
     record Merged(List<FileEntry> outputs, @Nullable Problem failure) {}
@@ -61,7 +65,8 @@ public final class MergeWorker implements AutoCloseable {
     }
 
     private final FileCache cache;
-    private final ParquetFiles parquet;
+    private final ErasingMerge merge;
+    private final Queue<CompletableFuture<?>> running = new ConcurrentLinkedQueue<>();
     private final Uploader uploader;
     private final long targetFileBytes;
     private final Threads threads;
@@ -75,14 +80,14 @@ public final class MergeWorker implements AutoCloseable {
     public MergeWorker(
             NodeContext node,
             FileCache cache,
-            ParquetFiles parquet,
+            ErasingMerge merge,
             Uploader uploader,
             LakeSettings settings,
             Threads threads,
             BooleanSupplier sealsBehind) {
         this.sealsBehind = sealsBehind;
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
-        this.parquet = parquet;
+        this.merge = merge;
         this.uploader = uploader;
         this.targetFileBytes = settings.targetFileBytes();
         this.threads = threads;
@@ -100,6 +105,11 @@ public final class MergeWorker implements AutoCloseable {
         return job.rows() >= LARGE_ROWS || job.bytes() >= LARGE_BYTES;
     }
 
+    /** Completes when the merges that are running now have ended. */
+    public CompletableFuture<?> whenIdle() {
+        return CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new));
+    }
+
     private CompletableFuture<Merged> accept(Order order) {
         Lane lane = isLarge(order.job()) ? large : small;
         // A merge would take from the backlog what little bandwidth there is.
@@ -107,8 +117,12 @@ public final class MergeWorker implements AutoCloseable {
             return CompletableFuture.failedFuture(
                     new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another merge"));
         }
-        return threads.supply(() -> run(order, lane))
-                .whenComplete((_, _) -> lane.room().release())
+        CompletableFuture<Merged> merged = threads.supply(() -> run(order, lane));
+        running.add(merged);
+        return merged.whenComplete((_, _) -> {
+                    running.removeIf(CompletableFuture::isDone);
+                    lane.room().release();
+                })
                 .exceptionally(failure -> {
                     Trouble.report("Merging files of table " + order.table().name(), failure);
                     return new Merged(
@@ -124,10 +138,16 @@ public final class MergeWorker implements AutoCloseable {
                         .max()
                         .orElseThrow();
         List<ParquetFiles.Written> written = writeFromSoundCopies(order, lane);
+        if (written == null) {
+            return new Merged(job.inputs(), null);
+        }
         try {
             long lostRows = job.rows()
                     - written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
-            if (lostRows < 0 || (lostRows > 0 && job.floors().isEmpty())) {
+            if (lostRows < 0
+                    || (lostRows > 0
+                            && job.floors().isEmpty()
+                            && order.table().erasures().inRewrite().isEmpty())) {
                 throw new IllegalStateException(
                         "A merge of %d rows wrote %d".formatted(job.rows(), job.rows() - lostRows));
             }
@@ -156,7 +176,7 @@ public final class MergeWorker implements AutoCloseable {
     }
 
     /** A file that cannot be decoded was most likely damaged in the cache, so the inputs are fetched afresh, once. */
-    private List<ParquetFiles.Written> writeFromSoundCopies(Order order, Lane lane) {
+    private @Nullable List<ParquetFiles.Written> writeFromSoundCopies(Order order, Lane lane) {
         try {
             return write(order, lane);
         } catch (TidewaterException e) {
@@ -170,7 +190,8 @@ public final class MergeWorker implements AutoCloseable {
         }
     }
 
-    private List<ParquetFiles.Written> write(Order order, Lane lane) {
+    /** Null if the inputs can stay as they are. */
+    private @Nullable List<ParquetFiles.Written> write(Order order, Lane lane) {
         MergePolicy.Job job = order.job();
         Deadline deadline = Deadline.afterMillis(Uploader.timeoutMillis(job.bytes()));
         Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
@@ -183,22 +204,28 @@ public final class MergeWorker implements AutoCloseable {
                 leases.add(lease);
                 return lease.path();
             });
-            return Deadline.afterMillis(Integer.MAX_VALUE).await(lane.threads().supply(() -> merge(order, paths)));
+            ErasedRowFinder.Found erased = merge.find(order.table(), paths);
+            if (order.onlyErases() && erased.rows().isEmpty()) {
+                return null;
+            }
+            return Deadline.afterMillis(Integer.MAX_VALUE)
+                    .await(lane.threads().supply(() -> merge(order, paths, erased)));
         } finally {
             leases.forEach(FileCache.Lease::close);
         }
     }
 
-    private List<ParquetFiles.Written> merge(Order order, List<Path> paths) {
+    private List<ParquetFiles.Written> merge(Order order, List<Path> paths, ErasedRowFinder.Found erased) {
         long startMillis = Threads.nowMillis();
         try {
-            return parquet.merge(
+            return merge.run(
                     order.table(),
                     paths,
                     new ParquetFiles.Merge(
                             order.job().splitByDay(),
                             targetFileBytes,
-                            order.job().floors()));
+                            order.job().floors()),
+                    erased);
         } finally {
             millis.add(Threads.nowMillis() - startMillis);
         }

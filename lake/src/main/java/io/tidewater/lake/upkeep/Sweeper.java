@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -96,6 +97,23 @@ final class Sweeper implements AutoCloseable {
     /** Adds the condemned objects to the garbage, and returns the others that this version does not name. */
     private Set<String> sweep(KnownVersion version) {
         Root root = version.root();
+        Set<String> unnamed = new HashSet<>();
+        forEachUnnamed(duty, version, key -> {
+            if (garbage.contains(key)) {
+                return;
+            }
+            if (Garbage.isCondemned(key, root)) {
+                garbage.addFound(key, root);
+            } else if (unnamed.size() < MAX_SUSPECTS) {
+                unnamed.add(key);
+            }
+        });
+        return unnamed;
+    }
+
+    /** Lists the table's objects that can be collected, and that this version does not name. */
+    static void forEachUnnamed(CommitterTerm duty, KnownVersion version, Consumer<String> action) {
+        Root root = version.root();
         // Hashes keep millions of names small. A collision only spares an object.
         long[] named = Stream.concat(
                         root.metadataKeys().stream(),
@@ -107,23 +125,13 @@ final class Sweeper implements AutoCloseable {
                 .mapToLong(Sweeper::hash)
                 .sorted()
                 .toArray();
-        Set<String> unnamed = new HashSet<>();
         new TableStore(duty.backgroundStore())
-                .forEachPage(Keys.table(duty.tableId()), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
-                    for (String key : keys) {
-                        if (Arrays.binarySearch(named, hash(key)) >= 0
-                                || !Keys.isVersioned(key)
-                                || garbage.contains(key)) {
-                            continue;
-                        }
-                        if (Garbage.isCondemned(key, root)) {
-                            garbage.addFound(key, root);
-                        } else if (unnamed.size() < MAX_SUSPECTS) {
-                            unnamed.add(key);
-                        }
-                    }
-                });
-        return unnamed;
+                .forEachPage(
+                        Keys.table(duty.tableId()),
+                        CommitterTerm.STORE_TIMEOUT_MILLIS,
+                        keys -> keys.stream()
+                                .filter(key -> Arrays.binarySearch(named, hash(key)) < 0 && Keys.isVersioned(key))
+                                .forEach(action));
     }
 
     private static long hash(String key) {

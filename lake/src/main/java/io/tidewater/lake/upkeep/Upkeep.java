@@ -1,7 +1,10 @@
 package io.tidewater.lake.upkeep;
 
+import java.util.function.Supplier;
+
 /** The background work that a table's committer directs. */
 public final class Upkeep implements AutoCloseable {
+    private final CommitterTerm duty;
     private final Garbage garbage;
     private final Compactor compactor;
     private final FloorKeeper floors;
@@ -11,6 +14,7 @@ public final class Upkeep implements AutoCloseable {
 
     /** The committer adds what its commits retire to {@code garbage}. */
     public Upkeep(CommitterTerm duty, Garbage garbage) {
+        this.duty = duty;
         this.garbage = garbage;
         this.compactor = new Compactor(duty);
         this.floors = new FloorKeeper(duty);
@@ -31,6 +35,16 @@ public final class Upkeep implements AutoCloseable {
 
     public long compactionDebtBytes() {
         return compactor.debtBytes();
+    }
+
+    /** See {@link ErasedFiles#rewritten}. */
+    public int rewrittenErasure() {
+        return compactor.rewrittenErasure();
+    }
+
+    /** See {@link StoreScrub}. */
+    public Supplier<String> newScrub() {
+        return new StoreScrub(duty, garbage, compactor::oldestBasis);
     }
 
     public int garbageObjects() {

@@ -17,6 +17,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.StorePoll;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ErasedRowFinder;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.LogMark;
@@ -115,8 +116,15 @@ public final class LakeCluster implements AutoCloseable {
         ObjectStore routed = storeAsSeenBy(index);
         FakeFiles files = new FakeFiles(directory, routed);
         StorePoll.serveUploads(host.context().peers(), routed, cluster);
-        LakePart lake =
-                LakePart.start(PatientPlanners.of(host.context()), cluster, routed, files, leader, leader, files);
+        LakePart lake = LakePart.start(
+                PatientPlanners.of(host.context()),
+                cluster,
+                routed,
+                files,
+                leader,
+                leader,
+                files,
+                (_, _, _, _) -> ErasedRowFinder.Found.NONE);
         nodes.put(index, new Node(host, cluster, leader, files, lake));
         setState(index, Member.State.UP);
         LoopbackNode.introduce(nodes().stream().map(Node::host).toList());

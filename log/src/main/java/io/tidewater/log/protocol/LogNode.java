@@ -255,6 +255,26 @@ public final class LogNode {
         trimmer.keepAfter(tableId, positions);
     }
 
+    /**
+     * See {@link Wal#retireFiles}. It is also -1 while a row of the table up to the boundary could still be written here.
+     *
+     * @param boundary by partition, durable positions. It is empty for a purged table
+     */
+    public int retireFiles(long tableId, List<Long> boundary) {
+        boolean mayWriteMore = partitions.replicas().stream()
+                .anyMatch(replica -> replica.id().tableId() == tableId
+                        && (boundary.isEmpty()
+                                || replica.durablePosition()
+                                        < boundary.get(replica.id().partition())));
+        return !isRegistered() || mayWriteMore ? -1 : local.wal().retireFiles();
+    }
+
+    /** Frees the retired segments up to this one, and says whether their files are gone. */
+    public boolean deleteFilesThrough(int segment) {
+        trimmer.freeThrough(segment);
+        return local.wal().hasDeletedThrough(segment);
+    }
+
     /** See {@link io.tidewater.spi.log.SealSource#markDurable}. */
     public void markDurable(long tableId, List<LogMark> ends) {
         for (int number = 0; number < ends.size(); number++) {

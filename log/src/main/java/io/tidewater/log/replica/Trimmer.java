@@ -43,6 +43,9 @@ public final class Trimmer {
 
     private boolean foundWantedRows;
 
+    /** The segments up to this one are freed whatever that costs, since they may hold erased rows. */
+    private int forcedThrough;
+
     public Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
         this(wal, backlog, budgetBytes, windowBytes, segmentBytes, MAX_MOVED_BYTES);
     }
@@ -66,13 +69,17 @@ public final class Trimmer {
         searchedSegment = 0;
     }
 
+    public void freeThrough(int segment) {
+        forcedThrough = Math.max(forcedThrough, segment);
+    }
+
     public void step(Collection<Replica> replicas) {
         while (true) {
             if (releasedAt < 0) {
                 int segment = wal.oldestClosedSegment();
                 if (segment == 0
-                        || unneededBytes() <= allowanceBytes()
-                        || isWanted(segment, replicas)
+                        || (segment > forcedThrough
+                                && (unneededBytes() <= allowanceBytes() || isWanted(segment, replicas)))
                         || !release(segment, replicas)) {
                     return;
                 }
@@ -122,7 +129,7 @@ public final class Trimmer {
             if (replica.holdsUp(segment)) {
                 stragglers.add(replica);
                 movedBytes += replica.backlogBytes();
-                if (unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
+                if (segment > forcedThrough && unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
                     return false;
                 }
             }

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,13 @@ final class FilePool {
     private final int fileBytes;
     private final Deque<Spare> spares = new ArrayDeque<>();
     private final List<Segment> awaitingReaders = new ArrayList<>();
+    /** The numbers of the segments that have been freed, and whose files are neither spares nor being deleted yet. */
+    private final NavigableSet<Integer> recycling = new TreeSet<>();
+
+    /** The files of the segments up to this one are not used again. */
+    private int retiredThrough;
+
+    private int deleting;
     private long taken;
     private boolean allocating;
     private boolean diskFull;
@@ -65,13 +74,31 @@ final class FilePool {
         if (file.bytes().byteSize() == fileBytes) {
             spares.addLast(new Spare(file, nowMillis));
         } else {
-            disk.chore(file::delete, () -> {});
+            delete(file);
         }
     }
 
     /** Segments are erased oldest first, so those that a restart finds are always the end of the log, unbroken. */
     void recycle(Segment segment) {
+        recycling.add(segment.number());
         disk.chore(() -> SegmentHeader.erase(segment.file), () -> awaitingReaders.add(segment));
+    }
+
+    /** A used file keeps its old entries, so the spares are deleted, and so are the files of the segments up to this one once they are freed. */
+    void retireThrough(int segment) {
+        retiredThrough = segment;
+        spares.forEach(spare -> delete(spare.file()));
+        spares.clear();
+    }
+
+    /** Whether it holds nothing of the freed segments up to this one, which were retired. */
+    boolean hasDeletedThrough(int segment) {
+        return deleting == 0 && recycling.floor(segment) == null;
+    }
+
+    private void delete(SegmentFile file) {
+        deleting++;
+        disk.chore(file::delete, () -> deleting--);
     }
 
     void tick(long now) {
@@ -84,12 +111,19 @@ final class FilePool {
             if (segment.isPinned()) {
                 return false;
             }
-            disk.chore(segment.file::unload, () -> add(segment.file));
+            disk.chore(segment.file::unload, () -> {
+                recycling.remove(segment.number());
+                if (segment.number() <= retiredThrough) {
+                    delete(segment.file);
+                } else {
+                    add(segment.file);
+                }
+            });
             return true;
         });
         if (spares.size() > MIN_SPARES
                 && (disk.lacksRoomToSeal() || now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS)) {
-            disk.chore(spares.removeFirst().file()::delete, () -> {});
+            delete(spares.removeFirst().file());
         }
     }
 

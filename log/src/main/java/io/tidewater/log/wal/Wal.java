@@ -314,6 +314,32 @@ public final class Wal {
         pool.recycle(segment);
     }
 
+    /**
+     * Goes on in a file that has never been used. Each earlier one is deleted once its segment is freed.
+     *
+     * @return the last of those segments, or -1 if the disk has no room for that now
+     */
+    public int retireFiles() {
+        int last = segments.isEmpty() ? 0 : segments.getLast().number();
+        if (last > 0 && (!hasSlack() || disk.lacksRoomToSeal())) {
+            return -1;
+        }
+        pool.retireThrough(last);
+        if (last == 0) {
+            return 0;
+        }
+        if (!pool.hasSpare()) {
+            return -1;
+        }
+        closeSegment();
+        return makeRoom(0) ? last : -1;
+    }
+
+    /** Whether the files that {@link #retireFiles} gave this number for are all gone. */
+    public boolean hasDeletedThrough(int segment) {
+        return (segments.isEmpty() || segments.getFirst().number() > segment) && pool.hasDeletedThrough(segment);
+    }
+
     /** Recycles files, and keeps the pages that are mapped in to about the given size. */
     public void tick(long nowMillis, long maxResidentBytes) {
         // A seal passes over its records many times, and would fault them in again for each.

@@ -154,7 +154,7 @@ final class CacheSpace {
         }
         for (String name : names) {
             int keyEnd = name.lastIndexOf('_');
-            String key = URLDecoder.decode(name.substring(0, keyEnd), UTF_8);
+            String key = keyOf(name);
             if (!isWanted.test(key)) {
                 forget(key, Long.parseLong(name.substring(keyEnd + 1)));
             }
@@ -168,6 +168,19 @@ final class CacheSpace {
         }
         idleHolders.forEach(Runnable::run);
         return awaitRoom(slot, bytes, deadline);
+    }
+
+    synchronized Stream<String> keys() {
+        return List.copyOf(slots.keySet()).stream().map(CacheSpace::keyOf);
+    }
+
+    private static String keyOf(String name) {
+        return URLDecoder.decode(name.substring(0, name.lastIndexOf('_')), UTF_8);
+    }
+
+    /** Has those who keep leases between reads give up the idle ones. */
+    void endIdleLeases() {
+        idleHolders.forEach(Runnable::run);
     }
 
     void whenFull(Runnable letGo) {

@@ -23,6 +23,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +59,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
     private static final long ERASE_INTERVAL_MILLIS = 20_000;
+    private static final long LOOK_MILLIS = 60_000;
+    private static final int LOOKS_AT_ONCE = 64;
 
     /** See {@link FileCache}. */
     private static final Pattern TABLE_OF_KEY = Pattern.compile("[^/]+/(\\p{XDigit}{1,16})/");
@@ -161,6 +167,37 @@ public final class DiskCache implements FileCache, AutoCloseable {
                 retainTables(state.tables().keySet());
             }
         });
+    }
+
+    /**
+     * Drops the copies of a table's objects that the store no longer has, or all if it is purged. It blocks.
+     *
+     * @return false if some are leased, and go only later
+     */
+    public boolean dropDeleted(long tableId, boolean isPurged) {
+        Set<String> gone = keysOf(tableId);
+        if (!isPurged) {
+            gone.retainAll(gone.stream()
+                    .gather(Gatherers.windowFixed(LOOKS_AT_ONCE))
+                    .flatMap(keys -> shared.store().at(Priority.BACKGROUND).absent(keys, LOOK_MILLIS).stream())
+                    .collect(Collectors.toSet()));
+        }
+        shared.space().retainOnly(key -> !gone.contains(key));
+        if (Collections.disjoint(gone, keysOf(tableId))) {
+            return true;
+        }
+        shared.space().endIdleLeases();
+        return false;
+    }
+
+    private Set<String> keysOf(long tableId) {
+        return shared.space()
+                .keys()
+                .filter(key -> {
+                    Matcher table = TABLE_OF_KEY.matcher(key);
+                    return table.lookingAt() && HexFormat.fromHexDigitsToLong(table.group(1)) == tableId;
+                })
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     void retainTables(Set<Long> tableIds) {

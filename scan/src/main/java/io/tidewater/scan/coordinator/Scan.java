@@ -213,7 +213,8 @@ final class Scan {
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
         ClusterState state = tools.cluster().state();
         Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
-        return ReplicaSelector.assign(hot, state.table(table.id()).assignments(), state.members(), late, attempt);
+        return ReplicaSelector.assign(
+                table.erasures().hotPartOf(hot), state.table(table.id()).assignments(), state.members(), late, attempt);
     }
 
     private LateNodes lateNodes() {

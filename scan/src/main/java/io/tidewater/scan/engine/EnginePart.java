@@ -1,6 +1,7 @@
 package io.tidewater.scan.engine;
 
 import io.tidewater.columns.parquet.TableFiles;
+import io.tidewater.spi.lake.ErasedRowFinder;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -35,6 +36,10 @@ public final class EnginePart implements AutoCloseable {
 
     public Engine engine() {
         return engine;
+    }
+
+    public ErasedRowFinder erasedRowFinder() {
+        return new DuckRowFinder(engine, DuckRowFinder.MAX_ROWS);
     }
 
     public ParquetFiles parquetFiles() {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param sql null to send the rows themselves, or their rollup or top
  * @param rollup the same as the SQL, and likewise {@code top}
  * @param isLong whether it is for a long query, whose tasks yield to others
+ * @param generation of the table's erasures. No answer of another generation holds
  */
 public record Job(
         long tableId,
@@ -41,7 +42,8 @@ public record Job(
         @Nullable Sql sql,
         @Nullable Rollup rollup,
         @Nullable Top top,
-        boolean isLong) {
+        boolean isLong,
+        int generation) {
     /** A fragment as it travels. */
     public record Sql(
             String text,
@@ -106,7 +108,8 @@ public record Job(
                 sql,
                 fragment == null ? null : fragment.rollup(),
                 fragment == null ? null : fragment.top(),
-                request.isLong());
+                request.isLong(),
+                table.erasures().generation());
     }
 
     /** Floors below a filter on time remove nothing that it wants. Without them, kept rollups outlast each rise of the floor. */
@@ -137,7 +140,8 @@ public record Job(
     }
 
     public Job with(List<ColumnFilter> others) {
-        return new Job(tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top, isLong);
+        return new Job(
+                tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top, isLong, generation);
     }
 
     /** A filter that gives the fragment's result by itself, or null if none can. */

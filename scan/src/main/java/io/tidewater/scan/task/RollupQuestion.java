@@ -26,6 +26,7 @@ public record RollupQuestion(Shape shape, long lower) {
     /** All that decides a rollup's rows, but for the lower limit on the key with index {@code sliding}, if not -1. */
     public record Shape(
             long tableId,
+            int generation,
             Rollup rollup,
             List<Column> filtered,
             List<ColumnFilter> filters,
@@ -96,11 +97,20 @@ public record RollupQuestion(Shape shape, long lower) {
                         && lower % by.step() == 0) {
                     filters.set(index, new ColumnFilter(filter.fieldId(), null, filter.upper(), filter.anyOf()));
                     return new RollupQuestion(
-                            new Shape(job.tableId(), rollup, job.filtered(), filters, job.removal(), key), lower);
+                            new Shape(
+                                    job.tableId(),
+                                    job.generation(),
+                                    rollup,
+                                    job.filtered(),
+                                    filters,
+                                    job.removal(),
+                                    key),
+                            lower);
                 }
             }
         }
-        return new RollupQuestion(new Shape(job.tableId(), rollup, job.filtered(), filters, job.removal(), -1), 0);
+        return new RollupQuestion(
+                new Shape(job.tableId(), job.generation(), rollup, job.filtered(), filters, job.removal(), -1), 0);
     }
 
     /** Whether an answer to the same shape has all that this needs of its rows. */

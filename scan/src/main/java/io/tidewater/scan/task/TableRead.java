@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param filters rows that fail one may be left out, or may not
  * @param splitBy one of the columns, if only the rows of one {@link Part} are read
  * @param select what the statement sees, as a SELECT from {@link #ROWS} and the small inputs that are {@code joined}
+ * @param generation of the table's erasures. A node that knows only an earlier one could read rows that {@code select} does not leave out
  */
 public record TableRead(
         Cut cut,
@@ -24,8 +25,19 @@ public record TableRead(
         List<ColumnFilter> filters,
         @Nullable Column splitBy,
         String select,
-        Map<String, Input.Batches> joined) {
+        Map<String, Input.Batches> joined,
+        int generation) {
     public static final String ROWS = "stored_rows";
+
+    public TableRead(
+            Cut cut,
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            @Nullable Column splitBy,
+            String select,
+            Map<String, Input.Batches> joined) {
+        this(cut, columns, filters, splitBy, select, joined, 0);
+    }
 
     /** Its rows beyond a catalog version's boundary. */
     public PositionRanges hotRanges(long[] boundary) {

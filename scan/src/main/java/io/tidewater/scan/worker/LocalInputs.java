@@ -79,6 +79,16 @@ public final class LocalInputs implements AutoCloseable {
     }
 
     private List<Rows> rowsOf(TableRead read, Part part) {
+        if (read.generation() > 0
+                && tools.cluster()
+                                .state()
+                                .table(read.cut().tableId())
+                                .definition()
+                                .erasures()
+                                .generation()
+                        < read.generation()) {
+            deadline.await(tools.cluster().refresh(deadline));
+        }
         long fileRows = 0;
         try (TableVersion version = tools.pin(read, deadline)) {
             TableDefinition table =

@@ -50,7 +50,7 @@ public final class KeyEndpoints {
                     + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
         }
         Arguments arguments =
-                Arguments.ofBody(exchange, "principal", "read", "write", "delete", "admin", RATE, CONCURRENCY);
+                Arguments.ofBody(exchange, "principal", "read", "write", "delete", "erase", "admin", RATE, CONCURRENCY);
         Deadline deadline = arguments.deadline();
         // A name must mean the table that has it now.
         services.cluster().refresh(deadline).join();
@@ -58,9 +58,10 @@ public final class KeyEndpoints {
                 tableIds(arguments, "read", deadline),
                 tableIds(arguments, "write", deadline),
                 tableIds(arguments, "delete", deadline),
+                tableIds(arguments, "erase", deadline),
                 tableIds(arguments, "admin", deadline));
         if (Stream.of(Access.Right.values()).map(grants::tablesWith).allMatch(Set::isEmpty)) {
-            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write, delete or admin");
+            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write, delete, erase or admin");
         }
         QueryQuota.Limits limits = new QueryQuota.Limits(limit(arguments, RATE), limit(arguments, CONCURRENCY));
         KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, limits, exchange.access(), deadline);

@@ -101,7 +101,7 @@ final class NamedWrite {
     /** Refuses the rows as {@link #run} would, or counts them. Nothing is written. */
     int check() {
         return underLatestSchema(() -> {
-            ColumnBatch batch = rows.under(table.schema());
+            ColumnBatch batch = rows.under(table.schemaToWrite());
             BatchCheck.verify(batch, table.schemas());
             return batch.rowCount();
         });
@@ -127,7 +127,7 @@ final class NamedWrite {
     }
 
     private CompletableFuture<WriteAck> send() {
-        var batch = rows.under(table.schema());
+        var batch = rows.under(table.schemaToWrite());
         WriteRequest request = new WriteRequest(
                 table.id(),
                 partition,

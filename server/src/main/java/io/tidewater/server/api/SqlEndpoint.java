@@ -47,7 +47,18 @@ public final class SqlEndpoint {
 
     private CompletableFuture<HttpRoutes.Reply> begin(Exchange exchange) throws IOException {
         Arguments arguments = Arguments.ofBody(
-                exchange, "sql", "params", "after", "at", "since", "follow", "changes", "stale_ok", "level", "format");
+                exchange,
+                "sql",
+                "params",
+                "after",
+                "at",
+                "since",
+                "follow",
+                "changes",
+                "without_erased",
+                "stale_ok",
+                "level",
+                "format");
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
         QueryRequest request = ClientParameters.bind(new QueryRequest(
@@ -60,7 +71,8 @@ public final class SqlEndpoint {
                 deadline.remainingMillis(),
                 arguments.tokens("since"),
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null,
-                arguments.flag("changes")));
+                arguments.flag("changes"),
+                arguments.flag("without_erased")));
         long beganNanos = System.nanoTime();
         String ticket = exchange.header(Tickets.HEADER);
         return ticket == null
@@ -124,13 +136,13 @@ public final class SqlEndpoint {
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
-        if (result.command().equals("DELETE")) {
+        if (result.command().equals("DELETE") || result.command().equals("ERASE")) {
             String token = result.head().cut().toString();
             Json.send(
                     exchange,
                     200,
                     Json.object()
-                            .put("command", "DELETE")
+                            .put("command", result.command())
                             .put("level", Level.DURABLE.label())
                             .put("rows", result.readDeletedRows())
                             .put("token", token)

@@ -6,15 +6,16 @@ import java.util.Set;
 
 /**
  * The tables on which a key has each right. They go by ID, so a right follows its table through a rename and never
- * passes to a namesake. Admin includes the others. Delete includes read, since its counts tell of the rows, and write does not.
+ * passes to a namesake. Admin includes the others. Delete and erase include read, since their counts tell of the rows, and write does not.
  */
-public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long> admin) {
+public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long> erase, Set<Long> admin) {
     /** No table has this ID. */
     public static final long ALL_TABLES = 0;
 
     public Grants {
         // Keys that 0.4.0 stored do not say.
         delete = Objects.requireNonNullElse(delete, Set.of());
+        erase = Objects.requireNonNullElse(erase, Set.of());
     }
 
     public Set<Long> tablesWith(Right right) {
@@ -22,6 +23,7 @@ public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long
             case READ -> read;
             case WRITE -> write;
             case DELETE -> delete;
+            case ERASE -> erase;
             case ADMIN -> admin;
         };
     }
@@ -29,7 +31,7 @@ public record Grants(Set<Long> read, Set<Long> write, Set<Long> delete, Set<Long
     boolean allow(Right right, long tableId) {
         return covers(tablesWith(right), tableId)
                 || covers(admin, tableId)
-                || (right == Right.READ && covers(delete, tableId));
+                || (right == Right.READ && (covers(delete, tableId) || covers(erase, tableId)));
     }
 
     private static boolean covers(Set<Long> tables, long tableId) {

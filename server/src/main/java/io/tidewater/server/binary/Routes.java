@@ -44,7 +44,7 @@ final class Routes {
         return new TableRoute(
                 table.definition().id(),
                 table.definition().name(),
-                table.definition().schema(),
+                table.definition().schemaToWrite(),
                 addresses,
                 leaders,
                 state.version());

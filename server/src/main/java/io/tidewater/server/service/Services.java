@@ -6,6 +6,7 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.Tables;
+import io.tidewater.server.erase.Erasing;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.Access;
@@ -25,7 +26,8 @@ public record Services(
         Stages stages,
         SqlService sql,
         ShortReads shortReads,
-        Workers workers) {
+        Workers workers,
+        Erasing erasing) {
     private static final int VALUE_BYTES = 48;
 
     /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
@@ -56,7 +58,10 @@ public record Services(
     public CompletableFuture<Void> await(
             List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
         Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
-        return stages.await(tokens, stage, access, turn).exceptionallyCompose(failure -> {
+        CompletableFuture<Void> reached = stage.equalsIgnoreCase(Erasing.STAGE)
+                ? erasing.await(tokens, access, turn)
+                : stages.await(tokens, stage, access, turn);
+        return reached.exceptionallyCompose(failure -> {
             boolean goesOn = !turn.equals(deadline)
                     && turn.remainingMillis() < WAIT_TURN_MILLIS / 2
                     && !abandoned.isDone()

@@ -24,7 +24,7 @@ function showWritten({ level, token }, text) {
 
 function show(answer, millis) {
   if (answer.token) {
-    const verb = answer.command === "DELETE" ? "deleted" : "written";
+    const verb = answer.command === "ERASE" ? "erased" : answer.command === "DELETE" ? "deleted" : "written";
     showWritten(answer, `${answer.rows} ${verb} in ${duration(millis)}`);
     return;
   }

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -93,5 +94,21 @@ public interface Catalog {
     /** Why this node's last attempt to make a table's rows durable failed, or empty. */
     default String sealingError(long tableId) {
         return "";
+    }
+
+    /** Stores the condition of an ERASE that is about to be defined. It blocks. */
+    default Erasure prepareErasure(
+            long tableId, ErasureCondition condition, Erasure.Footprint footprint, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** It blocks, but needs the store only if this node has no copy. */
+    default ErasureCondition conditionOf(Erasure erasure, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** The latest ERASE of which any version that this node has known may lack rows, or 0. */
+    default int latestRewrittenErasure(long tableId) {
+        return 0;
     }
 }

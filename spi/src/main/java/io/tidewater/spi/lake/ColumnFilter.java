@@ -1,6 +1,7 @@
 package io.tidewater.spi.lake;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,25 @@ public record ColumnFilter(
 
     public static ColumnFilter ofNulls(int fieldId) {
         return new ColumnFilter(fieldId, null, null, List.of(), true);
+    }
+
+    /** Whether it is known that no row passes both. */
+    public boolean excludes(ColumnFilter other) {
+        return fieldId == other.fieldId && (rulesOut(other) || other.rulesOut(this));
+    }
+
+    private boolean rulesOut(ColumnFilter other) {
+        if (other.anyOf.isEmpty()) {
+            return isBelow(upper, other.lower);
+        }
+        Set<Object> own = Set.copyOf(anyOf);
+        return other.anyOf.stream()
+                .allMatch(value ->
+                        isBelow(value, lower) || isBelow(upper, value) || !(own.isEmpty() || own.contains(value)));
+    }
+
+    private static boolean isBelow(@Nullable Object first, @Nullable Object second) {
+        return first instanceof Long one && second instanceof Long other && one < other;
     }
 
     /** Small numbers come off the wire as Integer. */

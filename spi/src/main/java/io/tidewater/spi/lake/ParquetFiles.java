@@ -1,6 +1,7 @@
 package io.tidewater.spi.lake;
 
 import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.table.TableDefinition;
@@ -57,9 +58,13 @@ public interface ParquetFiles {
      * row groups may overlap a little.
      *
      * @param splitByDay whether each output file holds one day of the time column
-     * @param floors the rows that these remove are left out
+     * @param floors the rows that these remove are left out, and so are the {@code erased} ones
      */
-    record Merge(boolean splitByDay, long targetFileBytes, Floors floors) {}
+    record Merge(boolean splitByDay, long targetFileBytes, Floors floors, PositionRanges erased) {
+        public Merge(boolean splitByDay, long targetFileBytes, Floors floors) {
+            this(splitByDay, targetFileBytes, floors, PositionRanges.EMPTY);
+        }
+    }
 
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);

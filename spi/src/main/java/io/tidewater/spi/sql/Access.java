@@ -13,6 +13,7 @@ public interface Access {
         READ,
         WRITE,
         DELETE,
+        ERASE,
         ADMIN
     }
 

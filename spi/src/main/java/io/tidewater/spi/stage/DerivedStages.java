@@ -1,5 +1,6 @@
 package io.tidewater.spi.stage;
 
+import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,10 @@ public interface DerivedStages {
 
     /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */
     void onProgress(LongConsumer listener);
+
+    /** Deletes from the store what the table's former views and indexes have left there. Unlike the others, it blocks. */
+    default void deleteFormerPieces(long tableId) {}
+
+    /** Deletes this node's copies of former views' and indexes' manifests. It blocks too. */
+    default void deleteFormerManifests() throws IOException {}
 }

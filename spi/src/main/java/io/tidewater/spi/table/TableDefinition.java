@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +44,8 @@ public record TableDefinition(
         boolean floorIsDue,
         @Nullable Dropped dropped,
         @Nullable PrimaryKey primaryKey,
-        List<Deletion> deletions) {
+        List<Deletion> deletions,
+        Erasures erasures) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -61,6 +63,7 @@ public record TableDefinition(
     public TableDefinition {
         plainViews = Objects.requireNonNullElse(plainViews, List.of());
         deletions = Objects.requireNonNullElse(deletions, List.of());
+        erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     }
 
     public TableDefinition(
@@ -90,7 +93,8 @@ public record TableDefinition(
                 false,
                 null,
                 null,
-                List.of());
+                List.of(),
+                Erasures.NONE);
     }
 
     /** One without a primary key or deletions. */
@@ -125,7 +129,8 @@ public record TableDefinition(
                 floorIsDue,
                 dropped,
                 null,
-                List.of());
+                List.of(),
+                Erasures.NONE);
     }
 
     /** The next revision, which null brings back. */
@@ -146,7 +151,8 @@ public record TableDefinition(
                 floorIsDue,
                 value,
                 primaryKey,
-                deletions);
+                deletions,
+                erasures);
     }
 
     /** The next revision, with the same columns. It leaves out the versions below this one. */
@@ -159,6 +165,77 @@ public record TableDefinition(
         return withSameColumns(
                 deletion.schemaVersion(),
                 Stream.concat(deletions.stream(), Stream.of(deletion)).toList());
+    }
+
+    /** The next revision. The erasure's version must be the next. */
+    public TableDefinition withErasure(Erasure erasure) {
+        return erasing(erasures.with(erasure), schemasWithNextOfRun(), views, indexes);
+    }
+
+    /** The next revision, with the same schema version. */
+    public TableDefinition withErasures(Erasures value) {
+        return erasing(value, schemas, views, indexes);
+    }
+
+    /**
+     * The next revision, once no file has a row of the ERASEs {@linkplain Erasures#inRewrite in the rewrite}. Its new schema version
+     * ends the table's mirrors, and its views and indexes are built again.
+     *
+     * @param boundary that of the last of them
+     */
+    public TableDefinition afterRewrite(List<Long> boundary) {
+        if (erasures.inRewrite().stream().noneMatch(this::mayStoreRowsOf)) {
+            return withErasures(erasures.afterRewrite(boundary, erasures.generation()));
+        }
+        return erasing(
+                erasures.afterRewrite(boundary, schema().version() + 1),
+                schemasWithNextOfRun(),
+                views.stream().map(ViewDefinition::rebuilt).toList(),
+                indexes.stream().map(IndexDefinition::rebuilt).toList());
+    }
+
+    /** An ERASE does not see the rows that retention has hidden and not yet removed. */
+    public boolean mayStoreRowsOf(Erasure erasure) {
+        return floorCount > 0 || !erasure.footprint().rows().isEmpty();
+    }
+
+    /** Whether reads must leave out erased rows, which anything that is stored about the table may still have. */
+    public boolean isErasing() {
+        return !erasures.pending().isEmpty()
+                && erasures.pending().stream()
+                        .anyMatch(erasure -> !erasure.footprint().rows().isEmpty());
+    }
+
+    private List<Schema> schemasWithNextOfRun() {
+        Schema last = schema();
+        List<Schema> next = new ArrayList<>(schemas);
+        if (erasures.runOf(last.version()).isPresent()) {
+            next.removeLast();
+        }
+        next.add(new Schema(last.version() + 1, last.columns(), last.lastFieldId()));
+        return List.copyOf(next);
+    }
+
+    private TableDefinition erasing(
+            Erasures erasures, List<Schema> schemas, List<ViewDefinition> views, List<IndexDefinition> indexes) {
+        return new TableDefinition(
+                id,
+                name,
+                revision + 1,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                plainViews,
+                floorCount,
+                floorIsDue,
+                dropped,
+                primaryKey,
+                deletions,
+                erasures);
     }
 
     /** Those that count at the cut, which are always the first ones. */
@@ -189,7 +266,8 @@ public record TableDefinition(
                 floorIsDue,
                 dropped,
                 primaryKey,
-                deletions);
+                deletions,
+                erasures);
     }
 
     /** How many columns its rows can have, hidden and dropped ones included. Release 0.4.0 left gaps in field IDs at each restore. */
@@ -217,7 +295,8 @@ public record TableDefinition(
                 floorIsDue,
                 dropped,
                 primaryKey,
-                deletions);
+                deletions,
+                erasures);
     }
 
     public TableDefinition withFloors(long count, boolean isDue) {
@@ -237,7 +316,8 @@ public record TableDefinition(
                 isDue,
                 dropped,
                 primaryKey,
-                deletions);
+                deletions,
+                erasures);
     }
 
     public Optional<PlainView> findPlainView(String viewName) {
@@ -248,7 +328,7 @@ public record TableDefinition(
 
     /** Whether every stored row is live, but for retention. */
     public boolean isAppendOnly() {
-        return primaryKey == null && deletions.isEmpty();
+        return primaryKey == null && deletions.isEmpty() && !isErasing();
     }
 
     public boolean isLive() {
@@ -259,15 +339,25 @@ public record TableDefinition(
         return schemas.getLast();
     }
 
-    /** Only a cut from before a backup was restored can name a version in a gap. */
+    /** The latest columns, under a version that no ERASE has made, so that a batch is the same when it is sent again after one. */
+    public Schema schemaToWrite() {
+        int last = schemas.size() - 1;
+        return schemas.get(
+                erasures.runs().isEmpty() || erasures.runs().getLast().last() != schema().version() ? last : last - 1);
+    }
+
+    /** Only a cut from before a backup was restored can name a version that the table has not had. */
     public Schema schema(int version) {
         for (Schema schema : schemas.reversed()) {
             if (schema.version() == version) {
                 return schema;
             }
         }
-        throw new TidewaterException(
-                ErrorCode.INVALID_TOKEN, "The token names a schema that table %s has not had".formatted(name));
+        Schema same = schema(erasures.runOf(version)
+                .orElseThrow(() -> new TidewaterException(
+                        ErrorCode.INVALID_TOKEN, "The token names a schema that table %s has not had".formatted(name)))
+                .last());
+        return new Schema(version, same.columns(), same.lastFieldId());
     }
 
     public Optional<Column> timeColumn() {

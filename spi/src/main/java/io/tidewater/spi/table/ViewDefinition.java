@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param id positive, drawn at random, and never used again
  * @param sql its SELECT
  * @param schemaVersion the table's schema that the SELECT's names refer to
- * @param layoutChanges how often its {@link #expiryBucket} has changed, so that no two layouts share a name in the store
+ * @param layoutChanges how often its {@link #expiryBucket} has changed or rows were erased. Each time, its pieces get a new name in the store
  */
 public record ViewDefinition(long id, String name, String sql, int schemaVersion, int layoutChanges) {
     private static final int MIN_BUCKETS_RETAINED = 16;
@@ -34,9 +34,12 @@ public record ViewDefinition(long id, String name, String sql, int schemaVersion
 
     /** The view once its table's retention has changed. */
     public ViewDefinition afterRetention(long oldMillis, long newMillis) {
-        return expiryBucket(oldMillis) == expiryBucket(newMillis)
-                ? this
-                : new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1);
+        return expiryBucket(oldMillis) == expiryBucket(newMillis) ? this : rebuilt();
+    }
+
+    /** The same view, with none of its stored rows. */
+    ViewDefinition rebuilt() {
+        return new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1);
     }
 
     public String stageName() {

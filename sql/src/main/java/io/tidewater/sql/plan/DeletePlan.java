@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A DELETE's condition as one that depends on its row alone: parameters, the clock and subqueries have become constants. */
+/** The condition of a DELETE or an ERASE, as one that depends on its row alone: parameters, the clock and subqueries have become constants. */
 public final class DeletePlan {
     /** It is kept with the table's definition, and every read of the table runs it. */
     private static final int MAX_PREDICATE_CHARS = 256 << 10;
@@ -49,7 +49,7 @@ public final class DeletePlan {
                 && from.alias().equals(Relation.Alias.of(from.alias().name()))
                 && query.equals(Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), from, select.where()))))) {
             throw SqlErrors.invalid(
-                    "DELETE takes one table and a WHERE. For other tables, write WHERE column IN (SELECT ...)");
+                    "This statement takes one table and a WHERE. For other tables, write WHERE column IN (SELECT ...)");
         }
         this.statement = statement;
         this.table = from;
@@ -61,7 +61,7 @@ public final class DeletePlan {
                 .resolveAll(closed)
                 .filter(Functions::isPerRow)
                 .orElseThrow(() -> SqlErrors.invalid(
-                        "A DELETE's condition must name its columns, and cannot have random functions or lambdas"));
+                        "The condition must name its columns, and cannot have random functions or lambdas"));
         if (predicate().length() > MAX_PREDICATE_CHARS) {
             throw tooLarge();
         }
@@ -70,7 +70,7 @@ public final class DeletePlan {
     public static TidewaterException tooLarge() {
         return new TidewaterException(
                 ErrorCode.TOO_LARGE,
-                "With the values of its subqueries, a DELETE's condition can have at most %,d characters"
+                "With the values of its subqueries, the condition can have at most %,d characters"
                         .formatted(MAX_PREDICATE_CHARS));
     }
 
@@ -190,7 +190,7 @@ public final class DeletePlan {
     private List<Expr> constantsOf(Query query, Subqueries subqueries) {
         Input.Batches rows = subqueries.run(statement.with(query));
         if (rows.columns().size() > 1) {
-            throw SqlErrors.invalid("A DELETE's subquery must give one column");
+            throw SqlErrors.invalid("A subquery must give one column");
         }
         String type = rows.columns().getFirst().sqlType();
         return Results.rowsOf(rows.batches()).stream()

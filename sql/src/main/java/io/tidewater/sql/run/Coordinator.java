@@ -23,6 +23,7 @@ import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
@@ -37,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
@@ -295,6 +297,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
         }
     }
 
+    /** The IDs of this node's running statements that have seen a definition which passes the test. */
+    public List<String> statementsOn(Predicate<TableDefinition> test) {
+        return log.runningOn(test);
+    }
+
+    /** Drops the recent statements whose text or error could hold a value of this table. */
+    public void forgetStatements(long tableId) {
+        log.forget(tableId);
+    }
+
     /** {@code system.queries}. */
     public SystemTable queries() {
         return log.table();
@@ -340,9 +352,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
             case Command.Explain explain -> explain(explain, query);
             case Command.Insert insert -> done("INSERT", inserts.run(insert, query), query);
             case Command.Delete delete -> {
-                Deletes.Prepared deleted = ddl.delete(delete, query);
+                Deletes.Done deleted = ddl.delete(delete, query);
                 yield listing(
-                        "DELETE",
+                        delete.tag(),
                         new QueryPage.Head(DELETE_COLUMNS, deleted.token(), List.of(), null),
                         Stream.of(List.of(deleted.rows(), deleted.token().toString())),
                         query);

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -12,9 +13,11 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.spi.task.Trouble;
 import io.tidewater.sql.plan.Confinement;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -35,8 +38,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
-/** Carries out CREATE, ALTER, DROP and DELETE through the controller. */
+/** Carries out CREATE, ALTER, DROP, DELETE and ERASE through the controller. */
 final class Ddl {
     static final Setting<Long> UNDROP_TIME = Setting.millis(
             "catalog.undrop_time",
@@ -57,6 +61,7 @@ final class Ddl {
     private final ViewCompiler views;
     private final Selects selects;
     private final Deletes deletes;
+    private final Erases erases;
     private final long undropMillis;
 
     Ddl(
@@ -69,6 +74,7 @@ final class Ddl {
             QueryLog log,
             Settings settings) {
         this.deletes = new Deletes(selects, log, readers.cuts());
+        this.erases = new Erases(deletes, selects, readers.catalog());
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
@@ -83,32 +89,84 @@ final class Ddl {
         audited(() -> apply(command, query), query);
     }
 
-    Deletes.Prepared delete(Command.Delete command, RunningQuery query) {
-        List<Deletes.Prepared> done = new ArrayList<>();
-        audited(() -> done.add(applyDelete(command, query)), query);
+    Deletes.Done delete(Command.Delete command, RunningQuery query) {
+        List<Deletes.Done> done = new ArrayList<>();
+        if (command.erases()) {
+            // Its condition names whose rows go, so it stays out of the log.
+            Audit.run(
+                    query.access(),
+                    "ERASE FROM " + command.table(),
+                    () -> runUntilJudged(() -> done.add(applyErase(command, query)), query));
+            fenceErasures(done.getLast().token().cuts().getFirst(), query);
+        } else {
+            audited(() -> done.add(applyDelete(command, query)), query);
+        }
         return done.getLast();
     }
 
-    private Deletes.Prepared applyDelete(Command.Delete command, RunningQuery query) {
-        TableDefinition table = names.require(command.table(), query.access(), Access.Right.DELETE, query.deadline())
+    private Deletes.Done applyErase(Command.Delete command, RunningQuery query) {
+        TableDefinition table = names.require(command.table(), query.access(), Access.Right.ERASE, query.deadline())
                 .require(ObjectKind.TABLE)
                 .table();
-        Deletes.Prepared prepared;
+        Erases.Prepared prepared = withoutEffect(() -> erases.prepare(command, table, query), query);
+        Audit.run(
+                query.access(),
+                "erase %d rows of %s as its version %d"
+                        .formatted(
+                                prepared.done().rows(),
+                                table.name(),
+                                prepared.erasure().schemaVersion()),
+                () -> replace(table.withErasure(prepared.erasure()), query));
+        return prepared.done();
+    }
+
+    /** Notes which writes come after the ERASE that made this cut. If that fails it still holds, and their tokens count as earlier. */
+    private void fenceErasures(Cut erased, RunningQuery query) {
         try {
-            prepared = deletes.prepare(command, table, query);
+            Cut now = query.await(cuts.get().choose(erased.tableId(), List.of(), List.of(), false, query.deadline()))
+                    .cut();
+            Erasures.Fence fence = new Erasures.Fence(
+                    erased.schemaVersion(),
+                    LongStream.of(now.positions()).boxed().toList());
+            runUntilJudged(
+                    () -> {
+                        TableDefinition table =
+                                cluster.state().table(erased.tableId()).definition();
+                        if (table.erasures().fence().schemaVersion() < fence.schemaVersion()) {
+                            replace(table.withErasures(table.erasures().with(fence)), query);
+                        }
+                    },
+                    query);
+        } catch (TidewaterException e) {
+            Trouble.report("Noting the positions at which an ERASE came in force", e);
+        }
+    }
+
+    private static <T> T withoutEffect(Supplier<T> preparation, RunningQuery query) {
+        try {
+            T prepared = preparation.get();
             query.access().requireValid();
+            return prepared;
         } catch (TidewaterException e) {
             throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
+    }
+
+    private Deletes.Done applyDelete(Command.Delete command, RunningQuery query) {
+        TableDefinition table = names.require(command.table(), query.access(), Access.Right.DELETE, query.deadline())
+                .require(ObjectKind.TABLE)
+                .table();
+        Deletes.Prepared prepared = withoutEffect(() -> deletes.prepare(command, table, query), query);
         Deletion deletion = prepared.deletion();
         if (deletion != null) {
             // The statement's own text lacks the values of its parameters and subqueries.
             Audit.run(
                     query.access(),
-                    "delete %d rows of %s where %s".formatted(prepared.rows(), table.name(), deletion.predicate()),
+                    "delete %d rows of %s where %s"
+                            .formatted(prepared.done().rows(), table.name(), deletion.predicate()),
                     () -> replace(table.withDeletion(deletion), query));
         }
-        return prepared;
+        return prepared.done();
     }
 
     private void audited(Runnable change, RunningQuery query) {

@@ -25,16 +25,24 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out the {@link Deletion} that a DELETE stands for. Its queries are statements of their own, all at one cut. */
+/** Works out what a DELETE or an ERASE stands for. Its queries are statements of their own, all at one cut. */
 final class Deletes {
     private static final int MAX_DELETIONS = 200;
     private static final int MAX_SUBQUERY_BYTES = 1 << 20;
 
+    /** @param token the table's cut once the statement holds */
+    record Done(long rows, Token token) {}
+
+    /** @param deletion null if it matches no row */
+    record Prepared(@Nullable Deletion deletion, Done done) {}
+
     /**
-     * @param deletion null if it matches no row
-     * @param token the table's cut once the deletion holds
+     * The live rows that meet a condition.
+     *
+     * @param at the cuts of the table and of those that its subqueries read
+     * @param lastTime as in a {@link Deletion}
      */
-    record Prepared(@Nullable Deletion deletion, long rows, Token token) {}
+    record Survey(DeletePlan plan, Token at, Cut cut, long rows, long lastTime) {}
 
     private final Selects selects;
     private final QueryLog log;
@@ -48,11 +56,34 @@ final class Deletes {
 
     /** Blocks until every row that it has seen is durable. It holds only for this revision of the table. */
     Prepared prepare(Command.Delete delete, TableDefinition table, RunningQuery query) {
+        Survey survey = survey(delete, table, query);
+        if (survey.rows == 0) {
+            Token seen = query.await(cuts.get().forClient(Token.of(List.of(survey.cut))));
+            return new Prepared(null, new Done(0, seen.withLastRows(survey.at.lastRows())));
+        }
+        if (table.deletions().size() >= MAX_DELETIONS) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "A table can have %d DELETEs, since each read applies them all. Copy its rows to a new table"
+                            .formatted(MAX_DELETIONS));
+        }
+        Cut next = awaitNextCut(survey, table, query);
+        return new Prepared(
+                new Deletion(
+                        next.schemaVersion(),
+                        LongStream.of(next.positions()).boxed().toList(),
+                        survey.plan.predicate(),
+                        survey.plan.fieldIds(),
+                        survey.lastTime),
+                new Done(survey.rows, tokenOf(next, query)));
+    }
+
+    Survey survey(Command.Delete delete, TableDefinition table, RunningQuery query) {
         QueryRequest request = query.request();
         if (!request.at().isEmpty() || !request.since().isEmpty() || request.follow() != null) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "DELETE works on the latest rows, and takes no 'at', 'since' or 'follow'");
+                    delete.tag() + " works on the latest rows, and takes no 'at', 'since' or 'follow'");
         }
         ParsedSelect doomed = selects.parse(query.sql(), delete.start(), query.deadline());
         Selects.Planned fresh = asPartOf(query, List.of(), part -> selects.plan(doomed, part));
@@ -63,40 +94,32 @@ final class Deletes {
         DeletePlan plan = fresh.asDelete(subquery -> readSubquery(subquery, at, query));
         ColumnBatch survey = read(plan.survey(), at, query).batches().getFirst();
         long rows = survey.column(0).longAt(0);
-        Cut cut = fresh.snapshot().cut(table.id());
-        Token seen = Token.of(List.of(cut));
-        if (rows == 0) {
-            return new Prepared(null, 0, query.await(cuts.get().forClient(seen)).withLastRows(at.lastRows()));
-        }
         if (survey.column(1).longAt(0) != rows) {
             throw SqlErrors.invalid(
-                    "This condition does not always give a row the same value, so DELETE cannot keep it");
+                    "This condition does not always give a row the same value, so %s cannot keep it", delete.tag());
         }
-        if (table.deletions().size() >= MAX_DELETIONS) {
-            throw new TidewaterException(
-                    ErrorCode.TOO_LARGE,
-                    "A table can have %d DELETEs, since each read applies them all. Copy its rows to a new table"
-                            .formatted(MAX_DELETIONS));
-        }
+        return new Survey(plan, at, fresh.snapshot().cut(table.id()), rows, timeOf(survey.column(2)));
+    }
+
+    /** The surveyed rows under the table's next schema version, once they are durable. */
+    Cut awaitNextCut(Survey survey, TableDefinition table, RunningQuery query) {
         // A restore can lose a start record, but no durable row.
-        long[] boundary = seen.withoutStarts(at.lastRows()).cuts().getFirst().positions();
+        long[] boundary = Token.of(List.of(survey.cut))
+                .withoutStarts(survey.at.lastRows())
+                .cuts()
+                .getFirst()
+                .positions();
         query.await(cuts.get()
                 .await(
-                        List.of(Token.of(List.of(cut.withPositions(boundary)))),
+                        List.of(Token.of(List.of(survey.cut.withPositions(boundary)))),
                         Level.DURABLE.label(),
                         query.access(),
                         query.deadline()));
-        int version = table.schema().version() + 1;
-        return new Prepared(
-                new Deletion(
-                        version,
-                        LongStream.of(boundary).boxed().toList(),
-                        plan.predicate(),
-                        plan.fieldIds(),
-                        timeOf(survey.column(2))),
-                rows,
-                query.await(
-                        cuts.get().forClient(Token.of(List.of(new Cut(table.id(), boundary, version, cut.floors()))))));
+        return new Cut(table.id(), boundary, table.schema().version() + 1, survey.cut.floors());
+    }
+
+    Token tokenOf(Cut cut, RunningQuery query) {
+        return query.await(cuts.get().forClient(Token.of(List.of(cut))));
     }
 
     private static long timeOf(ColumnVector time) {
@@ -113,7 +136,7 @@ final class Deletes {
             // It did bind within the whole statement.
             throw e.code() == ErrorCode.INVALID_SQL
                     ? SqlErrors.invalid(
-                            "A DELETE's subquery cannot name the columns of the row to delete; write column IN (SELECT ...)")
+                            "A subquery cannot name the columns of the row to delete; write column IN (SELECT ...)")
                     : e;
         }
         return read(subquery, at, query);
@@ -138,7 +161,7 @@ final class Deletes {
     }
 
     /** Each part waits for its own turn, gives it back at its end, and is cancelled with the whole. */
-    private <T> T asPartOf(RunningQuery whole, List<Token> at, Function<RunningQuery, T> work) {
+    <T> T asPartOf(RunningQuery whole, List<Token> at, Function<RunningQuery, T> work) {
         QueryRequest request = whole.request();
         RunningQuery part = whole.hold(
                 log.begin(

@@ -32,6 +32,7 @@ import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Split;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.TableReads;
+import io.tidewater.sql.resolve.Unerased;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,6 +72,7 @@ final class Inputs {
     private final Engine engine;
     private final Arguments arguments;
     private final Readers readers;
+    private final Unerased unerased;
     private final SystemTables systemTables;
     private final RunningQuery query;
     private final Snapshot snapshot;
@@ -86,6 +88,7 @@ final class Inputs {
     Inputs(
             Engine engine,
             Readers readers,
+            Unerased unerased,
             SystemTables systemTables,
             RunningQuery query,
             Snapshot snapshot,
@@ -93,6 +96,7 @@ final class Inputs {
         this.engine = engine;
         this.arguments = arguments;
         this.readers = readers;
+        this.unerased = unerased;
         this.systemTables = systemTables;
         this.query = query;
         this.snapshot = snapshot;
@@ -241,12 +245,13 @@ final class Inputs {
     }
 
     private TableRead tableRead(Read.Scan scan, @Nullable Column splitBy) {
-        return TableReads.of(
+        TableRead read = TableReads.of(
                 (LiveScans) readers.scans(),
                 snapshot.cut(scan.table().id()),
                 scan.fields(),
                 filters(scan).filters(),
                 splitBy);
+        return unerased.of(read, query.deadline());
     }
 
     private BatchStream run(Parts planned) {
@@ -373,10 +378,15 @@ final class Inputs {
 
     private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters) {
         Cut cut = snapshot.cut(table.id());
+        PositionRanges wanted =
+                Objects.requireNonNullElseGet(snapshot.only(table.id()), () -> PositionRanges.upTo(cut.positions()));
+        if (!query.request().at().isEmpty() && !query.request().withoutErased()) {
+            unerased.requireNoneSince(query.request().at(), cut, wanted, filters);
+        }
         CutExpiry.check(
                 cut,
                 query.await(readers.cuts().get().floors(table.id(), query.deadline())),
-                Objects.requireNonNullElseGet(snapshot.only(table.id()), () -> PositionRanges.upTo(cut.positions())),
+                wanted,
                 table.timeColumn().orElse(null),
                 filters);
     }

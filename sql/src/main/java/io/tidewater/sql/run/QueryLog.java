@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,22 @@ final class QueryLog implements AutoCloseable {
         }
     }
 
+    List<String> runningOn(Predicate<TableDefinition> test) {
+        return running.values().stream()
+                .filter(query -> query.tables().stream().anyMatch(test))
+                .map(RunningQuery::id)
+                .toList();
+    }
+
+    /** A statement that failed early has no tables, and may have meant any. */
+    void forget(long tableId) {
+        synchronized (recent) {
+            Stream.of(recent, slow)
+                    .forEach(list -> list.removeIf(query ->
+                            query.tableIds().isEmpty() || query.tableIds().contains(tableId)));
+        }
+    }
+
     SystemTable table() {
         return new ComputedTable(
                 "queries",
@@ -242,18 +259,29 @@ final class QueryLog implements AutoCloseable {
 
     private static Summary summarize(RunningQuery query) {
         TidewaterException failure = query.failure();
+
+        // Its condition names whose rows go, and its error may quote that.
+        boolean erases = isErase(query.sql());
         return new Summary(
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
-                shorten(Tokens.condense(query.sql(), MAX_SQL_CHARS)),
+                erases ? "ERASE ..." : shorten(Tokens.condense(query.sql(), MAX_SQL_CHARS)),
                 query.tables().stream().map(TableDefinition::name).distinct().toList(),
                 query.tables().stream().map(TableDefinition::id).toList(),
                 query.startedAt().toEpochMilli(),
                 query.elapsedMicros(),
                 query.rows(),
-                failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()),
+                failure == null ? null : shorten(failure.code() + (erases ? "" : ": " + failure.getMessage())),
                 query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(),
                 query.access().who());
+    }
+
+    private static boolean isErase(String sql) {
+        try {
+            return Tokens.firstKeyword(sql).equals("ERASE");
+        } catch (TidewaterException _) {
+            return false;
+        }
     }
 
     private static String shorten(String text) {

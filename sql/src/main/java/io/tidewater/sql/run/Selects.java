@@ -43,6 +43,7 @@ import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.LiveSearches;
 import io.tidewater.sql.resolve.LiveViews;
+import io.tidewater.sql.resolve.Unerased;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Command.ObjectKind;
@@ -108,6 +109,7 @@ final class Selects {
         private final Arguments arguments;
         private final Snapshot snapshot;
         private final Map<String, Source> sources;
+        private final Unerased unerased;
         private final Inputs inputs;
 
         private Plan plan;
@@ -145,27 +147,36 @@ final class Selects {
                     deadline);
             statement = planner.settleTexts(
                     parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
-            inputs = new Inputs(engine, ofLiveRows(tables), systemTables, query, snapshot, arguments);
+            // Each must have the cut's DELETEs and ERASEs, and types that are at least as wide as the cut's.
+            List<TableDefinition> atCuts = tables.stream()
+                    .map(table ->
+                            names.withSchema(table, snapshot.cut(table.id()).schemaVersion(), deadline))
+                    .toList();
+            unerased = new Unerased(
+                    readers.scans(),
+                    readers.views(),
+                    readers.searches(),
+                    readers.catalog(),
+                    engine,
+                    Stream.concat(tables.stream(), atCuts.stream()).toList());
+            inputs = new Inputs(engine, ofLiveRows(atCuts), unerased, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
 
-        /** Each definition must have the cut's DELETEs, and types that are at least as wide as the cut's. */
         private Readers ofLiveRows(List<TableDefinition> tables) {
             LiveScans scans = new LiveScans(
-                    readers.scans(),
+                    unerased,
                     engine,
                     tables.stream()
-                            .map(table -> names.withSchema(
-                                    table, snapshot.cut(table.id()).schemaVersion(), query.deadline()))
                             .map(table -> Since.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList());
             return new Readers(
                     readers.cuts(),
                     readers.catalog(),
                     scans,
-                    new LiveViews(readers.views(), scans),
-                    new LiveSearches(readers.searches(), scans),
+                    new LiveViews(unerased, scans),
+                    new LiveSearches(unerased, scans),
                     readers.splits());
         }
 
@@ -179,6 +190,11 @@ final class Selects {
 
         Snapshot snapshot() {
             return snapshot;
+        }
+
+        /** Reads dead rows too. */
+        Unerased unerased() {
+            return unerased;
         }
 
         Inputs inputs() {
@@ -221,6 +237,10 @@ final class Selects {
         /** Waits for the query's turn and starts it. */
         BatchStream start() {
             prepare();
+            return unerased.guard(open());
+        }
+
+        private BatchStream open() {
             Steps steps = steps().orElse(null);
             if (steps == null) {
                 return run(plan.sql(), inputs.of(plan, statement.hasJoins()));
@@ -235,7 +255,7 @@ final class Selects {
             prepare();
             Statement enclosed =
                     new Statement(enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
-            return query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close);
+            return unerased.guard(query.hold(engine.runForWrite(enclosed, query.deadline()), BatchStream::close));
         }
 
         private void prepare() {

@@ -77,8 +77,12 @@ public sealed interface Command {
         }
     }
 
-    /** From {@code start}, its text is a query of the rows to delete: FROM, and perhaps WHERE. */
-    record Delete(String table, int start) implements Command {}
+    /** A DELETE or an ERASE. From {@code start}, its text is a query of its rows: FROM, and perhaps WHERE. */
+    record Delete(String table, int start, boolean erases) implements Command {
+        public String tag() {
+            return erases ? "ERASE" : "DELETE";
+        }
+    }
 
     /** Brings back the table that was last dropped under this name. */
     record Undrop(String name) implements Definition {

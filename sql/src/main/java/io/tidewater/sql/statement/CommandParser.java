@@ -60,10 +60,10 @@ public final class CommandParser {
                 yield new Command.Explain(analyze, queryStart());
             }
             case "INSERT" -> insert();
-            case "DELETE" -> {
+            case "DELETE", "ERASE" -> {
                 int start = tokens.peek().start();
                 tokens.expect("FROM");
-                yield new Command.Delete(tableName(path()), start);
+                yield new Command.Delete(tableName(path()), start, keyword.equals("ERASE"));
             }
             case "CREATE" -> create();
             case "ALTER" -> ended(alter());
@@ -88,10 +88,6 @@ public final class CommandParser {
                 }
                 yield ended(new Command.CancelQuery(tokens.take().text()));
             }
-            case "ERASE" ->
-                throw tokens.errorAt(
-                        first,
-                        "ERASE is not supported yet. DELETE hides rows, but only retention and DROP TABLE remove them");
             case "UPDATE", "MERGE", "TRUNCATE" ->
                 throw tokens.errorAt(
                         first,
@@ -101,7 +97,7 @@ public final class CommandParser {
             default ->
                 throw tokens.errorAt(
                         first,
-                        "A statement starts with SELECT, INSERT, DELETE, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+                        "A statement starts with SELECT, INSERT, DELETE, ERASE, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
     }
 

@@ -4,6 +4,7 @@ import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.PrimaryKey;
@@ -67,7 +68,8 @@ public final class Definitions {
                 false,
                 null,
                 primaryKey,
-                List.of());
+                List.of(),
+                Erasures.NONE);
     }
 
     private static @Nullable PrimaryKey primaryKey(Command.CreateTable command, Schema schema) {
@@ -306,7 +308,8 @@ public final class Definitions {
                 table.floorIsDue(),
                 table.dropped(),
                 table.primaryKey(),
-                table.deletions());
+                table.deletions(),
+                table.erasures());
     }
 
     private static TableDefinition withStages(
@@ -330,7 +333,8 @@ public final class Definitions {
                 table.floorIsDue(),
                 table.dropped(),
                 table.primaryKey(),
-                table.deletions());
+                table.deletions(),
+                table.erasures());
     }
 
     private static String objectName(String name) {

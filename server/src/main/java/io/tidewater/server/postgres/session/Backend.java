@@ -204,10 +204,10 @@ final class Backend {
             return insertInTransaction(change, flat, parameters, deadline, cancel);
         }
         Block block = session.block();
-        boolean deletes = change.keyword().equals("delete");
+        boolean deletes = change.keyword().equals("delete") || change.keyword().equals("erase");
         if (deletes && block != null) {
-            throw SqlState.ACTIVE_TRANSACTION.error(
-                    "DELETE cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
+            throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
+                    + " cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
         }
         if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
             throw SqlState.ACTIVE_TRANSACTION.error(
@@ -227,7 +227,7 @@ final class Backend {
                 execute(request(typed.sql(), typed.values(), at, deadline), session.access(), cancel)) {
             if (deletes) {
                 noteWrite(result.head().cut(), Level.DURABLE);
-                return "DELETE " + result.readDeletedRows();
+                return result.command() + " " + result.readDeletedRows();
             }
             WriteAck ack = result.head().write();
             if (ack != null) {
@@ -414,7 +414,8 @@ final class Backend {
                 deadline.remainingMillis(),
                 variables.since(),
                 null,
-                variables.changes());
+                variables.changes(),
+                variables.withoutErased());
     }
 
     private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {

@@ -105,7 +105,7 @@ final class Block {
     boolean hasTodaysColumns(List<TableDefinition> tables) {
         return tables.stream().allMatch(table -> {
             Cut cut = cuts.get(table.id());
-            return cut == null || cut.schemaVersion() == table.schema().version();
+            return cut == null || cut.schemaVersion() >= table.schemaToWrite().version();
         });
     }
 

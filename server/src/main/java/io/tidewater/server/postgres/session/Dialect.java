@@ -27,7 +27,7 @@ final class Dialect implements CatalogRewriter.Context {
     private static final Pattern MAY_CHANGE = Pattern.compile("(?i)::|\\$|\\\\|float|\\[]|'\\{"
             + "|:\\d\\d?(?:\\.\\d++)?(?:[-+][\\d:]++)?\\s*+[a-y]|\\.\\d{7}|[-/:.]\\d++\\s++[a-z]");
     private static final Pattern NUMERIC = Pattern.compile("(?i)numeric|decimal");
-    private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|view");
+    private static final Pattern HAS_EXPRESSIONS = Pattern.compile("(?i)insert|delete|erase|view");
     private static final int MAX_PRECISION = 38;
 
     private final Session session;

@@ -52,7 +52,7 @@ final class HeldRows implements AutoCloseable {
                     "A transaction can write to one table, and this one has written to %s; %s"
                             .formatted(table.name(), ADVICE));
         }
-        if (target.schema().version() != table.schema().version()) {
+        if (target.schemaToWrite().version() != table.schemaToWrite().version()) {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "%s was altered after this transaction's first write; start again".formatted(table.name()));
         }

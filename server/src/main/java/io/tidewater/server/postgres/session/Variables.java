@@ -50,6 +50,7 @@ final class Variables {
     private static final String AT = "tidewater.at";
     private static final String SINCE = "tidewater.since";
     private static final String CHANGES = "tidewater.changes";
+    private static final String WITHOUT_ERASED = "tidewater.without_erased";
     private static final String LEVEL = "tidewater.level";
     private static final String DIALECT = "tidewater.dialect";
     private static final String TIMEOUT = "statement_timeout";
@@ -70,6 +71,7 @@ final class Variables {
             Map.entry(AT, new Variable("", Variables::joinTokens)),
             Map.entry(SINCE, new Variable("", Variables::joinTokens)),
             Map.entry(CHANGES, new Variable("off", Variables::checkSwitch)),
+            Map.entry(WITHOUT_ERASED, new Variable("off", Variables::checkSwitch)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
             Map.entry(DIALECT, new Variable("postgres", Variables::checkDialect)),
@@ -114,6 +116,7 @@ final class Variables {
     private final List<Token> at;
     private final List<Token> since;
     private final boolean changes;
+    private final boolean withoutErased;
     private final Level level;
     private final int timeoutMillis;
 
@@ -124,6 +127,7 @@ final class Variables {
         at = readsAtDurable() ? List.of() : read(AT, Variables::tokens, before, Variables::at);
         since = read(SINCE, Variables::tokens, before, Variables::since);
         changes = read(CHANGES, "on"::equals, before, Variables::changes);
+        withoutErased = read(WITHOUT_ERASED, "on"::equals, before, Variables::withoutErased);
         level = read(LEVEL, Level::parse, before, Variables::level);
         timeoutMillis = read(TIMEOUT, Variables::limitMillis, before, Variables::timeoutMillis);
     }
@@ -202,6 +206,10 @@ final class Variables {
 
     List<Token> since() {
         return since;
+    }
+
+    boolean withoutErased() {
+        return withoutErased;
     }
 
     boolean changes() {

@@ -17,7 +17,7 @@ public final class StatementParser {
     public static final int MAX_CHARS = 1 << 20;
 
     private static final Set<String> CHANGES =
-            Set.of("insert", "delete", "create", "alter", "drop", "undrop", "purge", "cancel");
+            Set.of("insert", "delete", "erase", "create", "alter", "drop", "undrop", "purge", "cancel");
     private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
     private static final Map<String, String> SPELLED_OUT = Map.of(
             "time zone", "timezone",

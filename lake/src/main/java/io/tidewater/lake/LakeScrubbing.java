@@ -1,0 +1,61 @@
+package io.tidewater.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.VersionTracker;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.upkeep.MergeWorker;
+import io.tidewater.spi.lake.Scrubbing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The {@link Scrubbing} that the rest of the node sees. */
+record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles, MergeWorker merges)
+        implements Scrubbing {
+    private static final long TIMEOUT_MILLIS = 10_000;
+
+    @Override
+    public int rewrittenErasure(long tableId) {
+        return roles.upkeep(tableId).rewrittenErasure();
+    }
+
+    @Override
+    public Supplier<String> newStoreScrub(long tableId) {
+        return roles.upkeep(tableId).newScrub();
+    }
+
+    @Override
+    public void deleteConditions(long tableId, int erasure) {
+        versions.erasureConditions().deleteThrough(tableId, erasure);
+    }
+
+    @Override
+    public boolean isGone(long tableId) {
+        Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+        if (!versions.store().isBuried(tableId, deadline)) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "The token is of no table that this cluster has, or has purged");
+        }
+        return versions.store().objects().list(Keys.table(tableId), "", deadline).stream()
+                .allMatch(object -> object.key().equals(Keys.pointer(tableId)));
+    }
+
+    @Override
+    public CompletableFuture<?> whenMergesEnd() {
+        return merges.whenIdle();
+    }
+
+    @Override
+    public boolean scrubVersions(long tableId, int erasure) throws IOException {
+        return roles.scrubVersions(tableId, erasure);
+    }
+
+    @Override
+    public void deleteVersions(long tableId) throws IOException {
+        VersionTracker.deleteCopies(nodeDirectory, tableId);
+    }
+}

@@ -1,0 +1,109 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.ErasureConditions;
+import io.tidewater.lake.catalog.FilePruner;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the files that may hold rows of the ERASEs {@linkplain Erasures#inRewrite in a rewrite}. Every merge that is planned during
+ * it leaves those rows out, and no seal has any, so only older files can. One thread uses it, apart from the calls that say otherwise.
+ */
+final class ErasedFiles {
+    /** A round reads no more manifests than this. */
+    private static final int MAX_MANIFESTS = 16;
+
+    /** @param clean the keys of the files and manifests that are known to have no such row */
+    private record Rewrite(int erasure, long firstVersion, List<FilePruner> pruners, Set<String> clean) {
+        boolean suspects(ManifestRef ref) {
+            return !clean.contains(ref.key()) && pruners.stream().anyMatch(pruner -> pruner.mayMatch(ref));
+        }
+
+        boolean suspects(FileEntry entry) {
+            return Keys.version(entry.key()) < firstVersion
+                    && !clean.contains(entry.key())
+                    && pruners.stream().anyMatch(pruner -> pruner.mayMatch(entry));
+        }
+    }
+
+    private final ErasureConditions conditions;
+    private volatile @Nullable Rewrite rewrite;
+    private volatile int rewritten;
+
+    ErasedFiles(ErasureConditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** The latest ERASE of which it has found that no file has a row, or 0. Any thread may call. */
+    int rewritten() {
+        return rewritten;
+    }
+
+    boolean isSearching() {
+        return rewrite != null;
+    }
+
+    /** A worker has found no erased row in the files, under this definition. Any thread may call. */
+    void noteClean(TableDefinition table, List<FileEntry> files) {
+        Rewrite current = rewrite;
+        if (current != null && current.erasure == table.erasures().rewriting()) {
+            files.forEach(file -> current.clean.add(file.key()));
+        }
+    }
+
+    /** Up to so many that are not busy. They stay the same until they are replaced or found clean. It may block on the store. */
+    List<FileEntry> next(KnownVersion version, Set<String> busy, int count) {
+        TableDefinition table = version.root().table();
+        Erasures erasures = table.erasures();
+        if (erasures.rewriting() <= Math.max(rewritten, erasures.removed())) {
+            rewrite = null;
+            return List.of();
+        }
+        Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+        Rewrite current = rewrite;
+        if (current == null || current.erasure != erasures.rewriting()) {
+            List<FilePruner> pruners = erasures.inRewrite().stream()
+                    .filter(table::mayStoreRowsOf)
+                    .map(erasure -> new FilePruner(
+                            table, conditions.get(erasure, deadline).filters(), 0))
+                    .toList();
+            current = new Rewrite(erasures.rewriting(), version.version(), pruners, ConcurrentHashMap.newKeySet());
+            rewrite = current;
+        }
+        List<ManifestRef> manifests = version.root().manifests();
+        List<FileEntry> found = new ArrayList<>();
+        for (ManifestRef ref : manifests.stream()
+                .filter(current::suspects)
+                .limit(MAX_MANIFESTS)
+                .toList()) {
+            List<FileEntry> suspects = version.entries(ref, deadline).stream()
+                    .filter(current::suspects)
+                    .toList();
+            if (suspects.isEmpty()) {
+                current.clean.add(ref.key());
+            }
+            suspects.stream()
+                    .filter(entry -> !busy.contains(entry.key()))
+                    .limit((long) count - found.size())
+                    .forEach(found::add);
+            if (found.size() == count) {
+                return found;
+            }
+        }
+        if (manifests.stream().noneMatch(current::suspects)) {
+            rewritten = current.erasure;
+            rewrite = null;
+        }
+        return found;
+    }
+}

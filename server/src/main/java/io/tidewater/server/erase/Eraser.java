@@ -1,0 +1,194 @@
+package io.tidewater.server.erase;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one table's ERASEs through their steps, during one term as its committer. The definition has how far they have got, so a
+ * successor repeats only the step that was under way. Later ERASEs have their files rewritten while earlier ones are scrubbed.
+ */
+final class Eraser implements AutoCloseable {
+    private static final long POLL_MILLIS = 250;
+
+    /** The scrubbing of the ERASEs up to one. */
+    private static final class Pass {
+        final int erasure;
+        final Set<String> settled = new HashSet<>();
+        final Set<String> scrubbed = new HashSet<>();
+        final Set<String> uncached = new HashSet<>();
+
+        @Nullable
+        Supplier<String> store;
+
+        boolean isStoreClean;
+
+        Pass(int erasure) {
+            this.erasure = erasure;
+        }
+    }
+
+    private final NodeParts parts;
+    private final long tableId;
+    private final long term;
+    private final Task rewriting;
+    private final Task scrubbing;
+    private volatile String rewriteWaitsFor = "";
+    private volatile String scrubWaitsFor = "";
+
+    /** The ERASE up to which the next rewrite will go. It is fixed, so that later ones do not put that off. */
+    private int draining;
+
+    private Pass pass = new Pass(0);
+
+    Eraser(NodeParts parts, long tableId, long term, Threads threads) {
+        this.parts = parts;
+        this.tableId = tableId;
+        this.term = term;
+        this.rewriting = parts.node()
+                .background()
+                .task(
+                        "Removing erased rows",
+                        tableId,
+                        threads,
+                        () -> run(this::rewrite, text -> rewriteWaitsFor = text));
+        this.scrubbing = parts.node()
+                .background()
+                .task("Scrubbing erased rows", tableId, threads, () -> run(this::scrub, text -> scrubWaitsFor = text));
+    }
+
+    long term() {
+        return term;
+    }
+
+    void wake() {
+        rewriting.wake();
+        scrubbing.wake();
+    }
+
+    String waitingFor() {
+        return Stream.of(scrubWaitsFor, scrubbing.error(), rewriteWaitsFor, rewriting.error())
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+
+    private long run(Function<TableDefinition, String> step, Consumer<String> status) {
+        String waitingFor = parts.definitionOf(tableId).map(step).orElse("");
+        status.accept(waitingFor);
+        return waitingFor.isEmpty() ? Task.SLEEP : POLL_MILLIS;
+    }
+
+    private String rewrite(TableDefinition table) {
+        Erasures erasures = table.erasures();
+        if (erasures.pending().isEmpty()) {
+            return "";
+        }
+        if (erasures.inRewrite().isEmpty()) {
+            draining = draining > erasures.removed() ? draining : erasures.latest();
+            Map<String, String> waiting = ask(
+                    ScrubProtocol.Step.DRAIN, draining, member -> member.state().isRunning());
+            if (!waiting.isEmpty()) {
+                return ScrubProtocol.describe(waiting);
+            }
+            alter(latest -> latest.withErasures(latest.erasures()
+                    .rewritingThrough(Math.max(draining, latest.erasures().rewriting()))));
+        } else if (parts.lake().scrubbing().rewrittenErasure(tableId) == erasures.rewriting()) {
+            List<Long> boundary = parts.lake()
+                    .catalog()
+                    .conditionOf(erasures.inRewrite().getLast(), soon())
+                    .boundary();
+            alter(_ -> table.afterRewrite(boundary));
+        }
+        return "the table's files to be rewritten";
+    }
+
+    private String scrub(TableDefinition table) {
+        Erasures erasures = table.erasures();
+        if (erasures.scrubbed() == erasures.removed()) {
+            return "";
+        }
+        pass = pass.erasure > erasures.scrubbed() ? pass : new Pass(erasures.removed());
+        int settledBefore = pass.settled.size();
+        Map<String, String> waiting = askTheRest(ScrubProtocol.Step.SETTLE, pass.settled, _ -> true);
+        if (pass.store == null || pass.settled.size() > settledBefore) {
+            // Until now, that node could have uploaded rows or lent a copy of them.
+            pass.store = parts.lake().scrubbing().newStoreScrub(tableId);
+            pass.isStoreClean = false;
+            pass.scrubbed.clear();
+            pass.uncached.clear();
+        }
+        // The others go on without a node that is down.
+        if (ScrubProtocol.holders(parts.cluster().state())
+                .anyMatch(member -> member.state().isRunning() && waiting.containsKey(member.id()))) {
+            return ScrubProtocol.describe(waiting);
+        }
+        if (!pass.isStoreClean) {
+            String inStore = pass.store.get();
+            if (!inStore.isEmpty()) {
+                return waiting.isEmpty() ? inStore : ScrubProtocol.describe(waiting) + "; " + inStore;
+            }
+            parts.query().derivedStages().deleteFormerPieces(tableId);
+            parts.lake().scrubbing().deleteConditions(tableId, pass.erasure);
+            pass.isStoreClean = true;
+        }
+        waiting.putAll(askTheRest(ScrubProtocol.Step.SCRUB, pass.scrubbed, pass.settled::contains));
+        if (pass.settled.stream().noneMatch(waiting::containsKey)) {
+            waiting.putAll(askTheRest(ScrubProtocol.Step.UNCACHE, pass.uncached, pass.settled::contains));
+        }
+        if (!waiting.isEmpty()) {
+            return ScrubProtocol.describe(waiting);
+        }
+        alter(latest -> latest.withErasures(latest.erasures()
+                .scrubbedThrough(Math.max(pass.erasure, latest.erasures().scrubbed()))));
+        return "every node to hear that it is done";
+    }
+
+    /** Asks those that are due and have not taken the step, and notes who has now. */
+    private Map<String, String> askTheRest(ScrubProtocol.Step step, Set<String> done, Predicate<String> isDue) {
+        Set<String> rest = ScrubProtocol.holders(parts.cluster().state())
+                .map(Member::id)
+                .filter(id -> isDue.test(id) && !done.contains(id))
+                .collect(Collectors.toSet());
+        Map<String, String> waiting = ask(step, pass.erasure, member -> rest.contains(member.id()));
+        rest.stream().filter(id -> !waiting.containsKey(id)).forEach(done::add);
+        return waiting;
+    }
+
+    private Map<String, String> ask(ScrubProtocol.Step step, int erasure, Predicate<Member> whom) {
+        return ScrubProtocol.ask(
+                parts.node().peers(),
+                ScrubProtocol.holders(parts.cluster().state()).filter(whom),
+                new ScrubProtocol.Request(step, tableId, erasure));
+    }
+
+    private void alter(UnaryOperator<TableDefinition> change) {
+        Deadline deadline = soon();
+        parts.definitionOf(tableId)
+                .ifPresent(table -> deadline.await(parts.cluster().alterTable(change.apply(table), deadline)));
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+
+    @Override
+    public void close() {
+        rewriting.close();
+        scrubbing.close();
+    }
+}

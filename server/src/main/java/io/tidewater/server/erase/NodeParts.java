@@ -1,0 +1,19 @@
+package io.tidewater.server.erase;
+
+import io.tidewater.lake.LakePart;
+import io.tidewater.log.LogPart;
+import io.tidewater.objects.ObjectsPart;
+import io.tidewater.query.QueryPart;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Optional;
+
+/** The parts of a node that can hold rows. */
+public record NodeParts(
+        NodeContext node, Cluster cluster, LogPart log, ObjectsPart objects, LakePart lake, QueryPart query) {
+    Optional<TableDefinition> definitionOf(long tableId) {
+        return Optional.ofNullable(cluster.state().tables().get(tableId)).map(TablePlacement::definition);
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.table.Deletion;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which rows an ERASE removes.
+ *
+ * @param predicate as in a {@link Deletion}, but it holds for no row beyond the ERASE's boundary
+ * @param filters every row that meets the predicate passes them
+ * @param boundary by partition, the position of the last row that the ERASE saw. All are durable
+ */
+public record ErasureCondition(
+        String predicate, List<Integer> fieldIds, List<ColumnFilter> filters, List<Long> boundary) {
+    /** The condition for the rows up to the boundary that meet the predicate. */
+    public static ErasureCondition upTo(
+            List<Long> boundary, String predicate, List<Integer> fieldIds, List<ColumnFilter> filters) {
+        int partition = Column.PARTITION.fieldId();
+        int position = Column.POSITION.fieldId();
+        return new ErasureCondition(
+                "CASE WHEN %s <= (%s::BIGINT[])[%s + 1] THEN %s END"
+                        .formatted(Deletion.nameOf(position), boundary, Deletion.nameOf(partition), predicate),
+                Stream.concat(Stream.of(partition, position), fieldIds.stream())
+                        .distinct()
+                        .toList(),
+                filters,
+                boundary);
+    }
+
+    /** SQL that is true for a row which meets one of them, and else false. */
+    public static String anyOf(List<ErasureCondition> conditions) {
+        return conditions.stream()
+                .map(ErasureCondition::predicate)
+                .collect(Collectors.joining(" OR ", "coalesce(", ", false)"));
+    }
+
+    /** The wanted columns and then any others that the predicates need, under the names that predicates use. */
+    public static List<Column> columnsFor(
+            List<Column> wanted, List<ErasureCondition> conditions, TableDefinition table) {
+        Stream<Column> tested = conditions.stream()
+                .flatMap(condition -> condition.fieldIds.stream())
+                .flatMap(fieldId -> Column.lastIn(table.schemas(), fieldId).stream());
+        Map<Integer, Column> byField = new LinkedHashMap<>();
+        Stream.of(wanted.stream(), Stream.of(Column.PARTITION, Column.POSITION), tested)
+                .flatMap(columns -> columns)
+                .forEach(column -> byField.putIfAbsent(
+                        column.fieldId(),
+                        new Column(
+                                column.fieldId(),
+                                Deletion.nameOf(column.fieldId()),
+                                column.type(),
+                                column.nullable())));
+        return List.copyOf(byField.values());
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidewater.spi.table;
+
+import io.tidewater.core.PositionRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * How far a table's ERASEs have got. Each goes by the schema version that it made, and they pass each step in order. The record
+ * does not grow with their number. See docs/internals/erasure.md.
+ *
+ * @param pending those whose rows may still be in files, oldest first. Reads must leave these rows out
+ * @param rewriting files may lack the rows of those up to this one
+ * @param removed no current file has a row of those up to this one
+ * @param scrubbed no other file has one either, in the store or on a node
+ * @param boundary that of the last removed one, or empty. The hot tier may still have their rows, so it is read only beyond this
+ * @param generation the schema version in which rows were last removed. Nothing that was computed from rows before it may be used
+ * @param footprints of the removed ones, oldest first. The first may stand for many
+ * @param runs the schema versions that ERASEs and their removals have made. The table lists only the last of each run
+ */
+public record Erasures(
+        List<Erasure> pending,
+        int rewriting,
+        int removed,
+        int scrubbed,
+        List<Long> boundary,
+        int generation,
+        List<Erasure.Footprint> footprints,
+        List<Run> runs,
+        Fence fence) {
+    public static final Erasures NONE =
+            new Erasures(List.of(), 0, 0, 0, List.of(), 0, List.of(), List.of(), new Fence(0, List.of()));
+
+    private static final int MAX_FOOTPRINTS = 16;
+
+    /** For all footprints together, unless there is just one. */
+    private static final int MAX_RANGES = 4_096;
+
+    /** The versions from {@code first} to {@code last}, inclusive, which have the columns of the one before them. */
+    public record Run(int first, int last) {}
+
+    /** A row beyond these positions, by partition, was written after the ERASEs up to this version had come in force. */
+    public record Fence(int schemaVersion, List<Long> positions) {}
+
+    /** The latest ERASE, or 0. */
+    public int latest() {
+        return pending.isEmpty() ? removed : pending.getLast().schemaVersion();
+    }
+
+    /** Those whose rows every merge leaves out. */
+    public List<Erasure> inRewrite() {
+        return pending.stream()
+                .filter(erasure -> erasure.schemaVersion() <= rewriting)
+                .toList();
+    }
+
+    public Stream<Erasure.Footprint> allFootprints() {
+        return Stream.concat(footprints.stream(), pending.stream().map(Erasure::footprint));
+    }
+
+    /** The part of these ranges that may be read from the hot tier. */
+    public PositionRanges hotPartOf(PositionRanges ranges) {
+        return boundary.isEmpty()
+                ? ranges
+                : ranges.minus(PositionRanges.upTo(
+                        boundary.stream().mapToLong(Long::longValue).toArray()));
+    }
+
+    public Erasures rewritingThrough(int version) {
+        return new Erasures(pending, version, removed, scrubbed, boundary, generation, footprints, runs, fence);
+    }
+
+    public Erasures scrubbedThrough(int version) {
+        return new Erasures(pending, rewriting, removed, version, boundary, generation, footprints, runs, fence);
+    }
+
+    public Erasures with(Fence next) {
+        return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next);
+    }
+
+    Optional<Run> runOf(int version) {
+        return runs.stream()
+                .filter(run -> run.first <= version && version <= run.last)
+                .findFirst();
+    }
+
+    Erasures with(Erasure next) {
+        return new Erasures(
+                Stream.concat(pending.stream(), Stream.of(next)).toList(),
+                rewriting,
+                removed,
+                scrubbed,
+                boundary,
+                generation,
+                footprints,
+                runsWith(next.schemaVersion()),
+                fence);
+    }
+
+    /** @param nextGeneration a new schema version, or the present generation if no row can have gone */
+    Erasures afterRewrite(List<Long> nextBoundary, int nextGeneration) {
+        List<Erasure> done = inRewrite();
+        List<Erasure.Footprint> kept = new ArrayList<>(footprints);
+        done.stream()
+                .map(Erasure::footprint)
+                .filter(footprint -> !footprint.rows().isEmpty())
+                .forEach(kept::add);
+        while (kept.size() > Math.clamp(MAX_RANGES / nextBoundary.size(), 1, MAX_FOOTPRINTS)) {
+            kept.addFirst(kept.removeFirst().plus(kept.removeFirst()));
+        }
+        return new Erasures(
+                List.copyOf(pending.subList(done.size(), pending.size())),
+                rewriting,
+                rewriting,
+                scrubbed,
+                nextBoundary,
+                nextGeneration,
+                kept,
+                nextGeneration == generation ? runs : runsWith(nextGeneration),
+                fence);
+    }
+
+    private List<Run> runsWith(int version) {
+        List<Run> next = new ArrayList<>(runs);
+        boolean goesOn = !runs.isEmpty() && runs.getLast().last == version - 1;
+        next.add(new Run(goesOn ? next.removeLast().first : version, version));
+        return next;
+    }
+}
