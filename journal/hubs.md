@@ -1,5 +1,7 @@
 # Rounds through a grid of hubs
 
+[Hubs that pull](hubs-that-pull.md) have since replaced the grid and the leaders' extracts.
+
 **Problem.** Peak lookups grew at a third of linear from 12 to 48 machines, a paused node showed in every read's p99, and on 300 nodes a round took about 55 ms where
 a program that only moves the bytes needs 14. [Mirrors](mirrors.md) then had three ways to get rows: directly, as a *branch* of an owner, and through the general fan-out's relays.
 

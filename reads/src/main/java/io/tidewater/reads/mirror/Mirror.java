@@ -234,7 +234,7 @@ final class Mirror implements Holding {
         } else if (failure == null) {
             long now = System.nanoTime();
             MirrorProtocol.Pull pull = new MirrorProtocol.Pull(topic, incarnation, since);
-            HubChoice.Team team = puller.teamFor(isBusy(now));
+            HubChoice.Team team = puller.teamFor(topic, isBusy(now));
             for (Rounds.Ask ask : rounds.due(table.assignments(), team, now, puller.lateNanos())) {
                 puller.ask(ask.hub(), new PullProtocol.Question(pull, ask.span(), needsProof, team.has(ask.hub())))
                         .whenCompleteAsync((answer, problem) -> hear(ask, answer, problem), puller.loop);

@@ -97,12 +97,14 @@ final class Puller {
     }
 
     /**
-     * In a small cluster each node pulls for itself. Otherwise mirrors ask the cluster's hubs, where their questions meet. A few hubs
+     * With few leaders and no shards, a node pulls for itself. Otherwise mirrors ask the cluster's hubs, where their questions meet. A few hubs
      * could not carry the rounds of every node, so busy mirrors have their neighbours for hubs.
      */
     @SuppressWarnings("ReferenceEquality") // What is unchanged is shared between states.
-    Team teamFor(boolean isBusy) {
-        if (peers.fanout().isDirect() && (!isBusy || nodeCount() <= MAX_DIRECT_NODES_IF_BUSY)) {
+    Team teamFor(Topic topic, boolean isBusy) {
+        if (topic.subject.shardCount() == 1
+                && peers.fanout().isDirect()
+                && (!isBusy || nodeCount() <= MAX_DIRECT_NODES_IF_BUSY)) {
             return alone;
         }
         ClusterState state = sources.cluster().state();
