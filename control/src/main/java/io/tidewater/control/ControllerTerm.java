@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import java.util.stream.Collectors;
+import io.tidewater.spi.cluster.ReadPlacement;
 import static io.tidewater.core.Deadline.nowMillis;
 
 import io.tidewater.control.leader.Controller;
@@ -336,7 +338,19 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                         member.duty().name().toLowerCase(Locale.ROOT));
             }
         });
+        if (!describeRoles(state).equals(describeRoles(before))) {
+            LOG.info("The cluster now has {}", describeRoles(state));
+        }
         LockSupport.unpark(keeper);
+    }
+
+    private static String describeRoles(ControlState state) {
+        ReadPlacement reads = state.cluster().reads();
+        return "%d nodes with logs, %s readers and %d hubs"
+                        .formatted(state.ring().size(), reads.readers().isEmpty() ? "all query nodes as" : reads.readers().size(), reads.hubs().size())
+                + reads.tables().stream()
+                        .map(table -> "; table %d has %d shards".formatted(table.tableId(), table.owners().size()))
+                        .collect(Collectors.joining());
     }
 
     private <T> T call(Function<Controller, CompletableFuture<T>> question) {

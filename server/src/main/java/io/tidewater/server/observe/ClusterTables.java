@@ -72,7 +72,7 @@ public final class ClusterTables {
                                 "cpu_seconds DOUBLE",
                                 "resident_bytes BIGINT",
                                 "warm BOOLEAN",
-                                "duty TEXT",
+                                "duty TEXT", "reader BOOLEAN", "hub BOOLEAN",
                                 "release TEXT",
                                 "feature_level INTEGER",
                                 "newest_level INTEGER"),
@@ -112,6 +112,7 @@ public final class ClusterTables {
                 .toList();
         Map<String, Long> leaders = assignments.stream().collect(groupingBy(Assignment::leader, counting()));
         Map<String, Long> replicas = replicasByNode(assignments);
+List<Member> readers = state.readers();
         return state.members().values().stream()
                 .sorted(Comparator.comparing(Member::id))
                 .map(member -> {
@@ -138,7 +139,7 @@ public final class ClusterTables {
                             values.get(NodeReports.CPU_SECONDS),
                             whole(values.get(NodeReports.RESIDENT_BYTES)),
                             member.state().isRunning() && !member.cold(),
-                            lowerCase(member.duty()),
+                            lowerCase(member.duty()), readers.contains(member), state.reads().hubs().contains(member.id()),
                             member.build().release(),
                             cluster.featureLevel(),
                             member.build().newestLevel());
