@@ -107,7 +107,7 @@ public final class Autoscaler {
         return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
-    /** Whether most of the nodes that could join these have CPU to spare. */
+    /** Whether most of the nodes that could join these have CPU to spare, also with what their compilers take. */
     private static boolean haveOthersCpu(Nodes nodes, List<String> nodeIds, Member.Role role) {
         Set<String> taken = Set.copyOf(nodeIds);
         List<Member> others = nodes.draft().members().values().stream()
@@ -115,7 +115,7 @@ public final class Autoscaler {
                 .toList();
         return 2
                         * others.stream()
-                                .filter(member -> cpu(nodes, member.id()) < SPARE_PERCENT)
+                                .filter(member -> Math.max(cpu(nodes, member.id()), nodes.health().cpu(member.id()).percent()) < SPARE_PERCENT)
                                 .count()
                 > others.size();
     }
