@@ -1,7 +1,5 @@
 package io.tidewater.control;
 
-import java.util.stream.Collectors;
-import io.tidewater.spi.cluster.ReadPlacement;
 import static io.tidewater.core.Deadline.nowMillis;
 
 import io.tidewater.control.leader.Controller;
@@ -18,6 +16,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
@@ -41,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -347,9 +347,15 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private static String describeRoles(ControlState state) {
         ReadPlacement reads = state.cluster().reads();
         return "%d nodes with logs, %s readers and %d hubs"
-                        .formatted(state.ring().size(), reads.readers().isEmpty() ? "all query nodes as" : reads.readers().size(), reads.hubs().size())
+                        .formatted(
+                                state.ring().size(),
+                                reads.readers().isEmpty()
+                                        ? "all query nodes as"
+                                        : reads.readers().size(),
+                                reads.hubs().size())
                 + reads.tables().stream()
-                        .map(table -> "; table %d has %d shards".formatted(table.tableId(), table.owners().size()))
+                        .map(table -> "; table %d has %d shards"
+                                .formatted(table.tableId(), table.owners().size()))
                         .collect(Collectors.joining());
     }
 

@@ -137,9 +137,9 @@ public final class Stages implements Cuts {
     public ShortReads forClients(ShortReads reads) {
         ShortReads completed = reads.mapCuts(
                 cut -> forClient(cut).thenApply(token -> Optional.of(token).filter(Token::hasAllLastRows)));
-        return (request, access) -> check().passes(request.after())
+        return reads.answeringBy((request, access) -> check().passes(request.after())
                 ? completed.answer(request, access)
-                : CompletableFuture.completedFuture(Optional.empty());
+                : CompletableFuture.completedFuture(Optional.empty()));
     }
 
     private CompletableFuture<Chosen> chooseAdmitted(

@@ -1,6 +1,7 @@
 package io.tidewater.reads;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.reads.mirror.Found;
 import io.tidewater.reads.mirror.MirrorService;
@@ -53,7 +54,24 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         return plan.plain()
                 .filter(_ -> sql.stripLeading().regionMatches(true, 0, "select", 0, 6))
                 .flatMap(Shape::of)
-                .map(shape -> (params, arguments, _, timeoutMillis) -> run(shape, params, arguments, timeoutMillis));
+                .map(shape -> new Prepared() {
+                    @Override
+                    public @Nullable CompletableFuture<Optional<Answer>> run(
+                            List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis) {
+                        return MirroredReads.this.run(shape, params, arguments, timeoutMillis);
+                    }
+
+                    @Override
+                    public KeyOwners owners(List<@Nullable Object> params, Arguments arguments) {
+                        Shape.Bound bound = shape.bind(params, arguments);
+                        return bound == null || bound.wanted().keys().length > 1
+                                ? KeyOwners.NONE
+                                : KeyOwners.of(
+                                        bound.wanted().keys()[0],
+                                        params,
+                                        mirrors.ownerAddresses(bound.wanted().topic()));
+                    }
+                });
     }
 
     @Override

@@ -115,7 +115,10 @@ public final class Autoscaler {
                 .toList();
         return 2
                         * others.stream()
-                                .filter(member -> Math.max(cpu(nodes, member.id()), nodes.health().cpu(member.id()).percent()) < SPARE_PERCENT)
+                                .filter(member -> Math.max(
+                                                cpu(nodes, member.id()),
+                                                nodes.health().cpu(member.id()).percent())
+                                        < SPARE_PERCENT)
                                 .count()
                 > others.size();
     }

@@ -1,5 +1,6 @@
 package io.tidewater.core.protocol;
 
+import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 
@@ -31,13 +32,17 @@ public final class ClientProtocol {
     public static final Method<QueryRequest, QueryPage> QUERY =
             new Method<>(20, "query", Method.Lane.BULK, new RequestCodec(), new PageCodec());
 
-    /** The native addresses of the cluster's nodes. */
+    /** The native addresses of the cluster's readers. */
     public static final Method<Empty, String[]> NODES =
             Method.of(21, "nodes", Method.Lane.CONTROL, Empty.class, String[].class);
 
     /** It fences nothing. A batch that is too old to be remembered gets {@code ALREADY_WRITTEN}. */
     public static final Method<StatusRequest, WrittenBatch> RECALL =
             Method.of(22, "recall", Method.Lane.CONTROL, StatusRequest.class, WrittenBatch.class);
+
+    /** Says where lookups like this one are best sent. It does not run the statement. */
+    public static final Method<QueryRequest, KeyOwners> KEY_OWNERS =
+            new Method<>(23, "key owners", Method.Lane.CONTROL, new RequestCodec(), Codec.of(KeyOwners.class));
 
     /** Waits until the Kafka sink has written a record, and gives its {@link KafkaToken} as text. */
     public static final Method<KafkaOffset.Request, String> KAFKA_TOKEN =

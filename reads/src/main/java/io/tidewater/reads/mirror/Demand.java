@@ -98,11 +98,13 @@ final class Demand {
         return isBusy && 20 * misses >= now.reads + before.reads && restMillis(nowMillis) == 0;
     }
 
-    /** Starts an attempt, and gives its time: that of all reads that were missed, or of half if that was too much. */
+    /** Starts an attempt, and gives its time: that of all reads that were lately missed, or of half if that was too much. */
     long beginAttempt(long nowMillis) {
         attempts = nowMillis - attemptMillis > 2 * MAX_REST_MILLIS ? 1 : attempts + 1;
         attemptMillis = nowMillis;
-        long[] times = Arrays.copyOf(missed, (int) Math.min(missCount, missed.length));
+        // Older misses asked for times that have since been freed, so no donor would have them.
+        long[] times = new long[Math.clamp(now.misses + before.misses, 1, missed.length)];
+        Arrays.setAll(times, back -> missed[Math.floorMod(missCount - 1 - back, missed.length)]);
         Arrays.sort(times);
         return Math.min(times[tooLarge ? times.length / 2 : 0], Math.min(now.oldestServed, before.oldestServed));
     }

@@ -61,6 +61,7 @@ final class Errands {
         }
     }
 
+    private final String self;
     private final Peers peers;
     private final EventExecutor loop;
     private final Trickle trickle;
@@ -74,6 +75,7 @@ final class Errands {
         this.trickle = new Trickle(() -> sources.cluster().state().readers().size(), System.nanoTime());
         this.peers = sources.node().peers();
         this.loop = loop;
+        this.self = sources.node().nodeId();
     }
 
     void run(Shard shard, WaitingReads.Read read) {
@@ -128,7 +130,7 @@ final class Errands {
 
         private final @Nullable Shard former;
         private final int ownerCount;
-        private final int first = ThreadLocalRandom.current().nextInt(2);
+        private final int first;
 
         private final long beganNanos = System.nanoTime();
         private int asked;
@@ -142,6 +144,9 @@ final class Errands {
             this.shard = shard;
             this.read = read;
             this.hasPassed = hasPassed;
+            this.first = shard.owners.contains(self)
+                    ? shard.owners.indexOf(self)
+                    : ThreadLocalRandom.current().nextInt(2);
             this.former =
                     shard.formerShards.isEmpty() ? null : Shard.of(read.wanted().keys(), shard.formerShards);
             this.ownerCount = shard.owners.size() + (former == null ? 0 : former.owners.size());

@@ -7,11 +7,13 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.task.Threads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -61,6 +63,19 @@ public final class MirrorService implements AutoCloseable {
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */
     public void missed(Topic topic, long since) {
         loop.execute(() -> mirrors.missed(topic, since));
+    }
+
+    /** By shard, or none if the table is not divided. Any thread may call. */
+    public List<List<String>> ownerAddresses(Topic topic) {
+        ClusterState state = sources.cluster().state();
+        return Owners.listed(state, topic.subject).stream()
+                .flatMap(shards -> shards.owners().stream())
+                .map(owners -> owners.stream()
+                        .map(state.members()::get)
+                        .filter(Objects::nonNull)
+                        .map(Member::nativeAddress)
+                        .toList())
+                .toList();
     }
 
     @Override

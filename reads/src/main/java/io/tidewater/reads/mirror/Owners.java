@@ -73,7 +73,7 @@ final class Owners {
                         .contains(newcomer.id());
     }
 
-    private static Optional<ReadPlacement.Shards> listed(ClusterState state, Subject subject) {
+    static Optional<ReadPlacement.Shards> listed(ClusterState state, Subject subject) {
         return isDivisible(subject) ? state.reads().shardsOf(subject.tableId()) : Optional.empty();
     }
 

@@ -71,6 +71,10 @@ public final class NativeEndpoints {
                 ClientProtocol.NODES,
                 (_, _) -> CompletableFuture.completedFuture(
                         routes.addresses(services.cluster().state())));
+        serve(
+                ClientProtocol.KEY_OWNERS,
+                (request, caller) -> CompletableFuture.completedFuture(
+                        services.shortReads().ownersOf(ClientParameters.bind(request), caller.access())));
         dispatcher.serveLong(ClientProtocol.NEXT_PAGE, this::nextPage, cursors::whenTaken);
         serveLong(
                 ClientProtocol.WAIT,

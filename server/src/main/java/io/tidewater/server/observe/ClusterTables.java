@@ -72,7 +72,9 @@ public final class ClusterTables {
                                 "cpu_seconds DOUBLE",
                                 "resident_bytes BIGINT",
                                 "warm BOOLEAN",
-                                "duty TEXT", "reader BOOLEAN", "hub BOOLEAN",
+                                "duty TEXT",
+                                "reader BOOLEAN",
+                                "hub BOOLEAN",
                                 "release TEXT",
                                 "feature_level INTEGER",
                                 "newest_level INTEGER"),
@@ -112,7 +114,7 @@ public final class ClusterTables {
                 .toList();
         Map<String, Long> leaders = assignments.stream().collect(groupingBy(Assignment::leader, counting()));
         Map<String, Long> replicas = replicasByNode(assignments);
-List<Member> readers = state.readers();
+        List<Member> readers = state.readers();
         return state.members().values().stream()
                 .sorted(Comparator.comparing(Member::id))
                 .map(member -> {
@@ -139,7 +141,9 @@ List<Member> readers = state.readers();
                             values.get(NodeReports.CPU_SECONDS),
                             whole(values.get(NodeReports.RESIDENT_BYTES)),
                             member.state().isRunning() && !member.cold(),
-                            lowerCase(member.duty()), readers.contains(member), state.reads().hubs().contains(member.id()),
+                            lowerCase(member.duty()),
+                            readers.contains(member),
+                            state.reads().hubs().contains(member.id()),
                             member.build().release(),
                             cluster.featureLevel(),
                             member.build().newestLevel());

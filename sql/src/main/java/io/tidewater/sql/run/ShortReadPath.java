@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.sql.plan.Arguments;
 import java.util.List;
@@ -21,6 +22,11 @@ public interface ShortReadPath {
         @Nullable
         CompletableFuture<Optional<Answer>> run(
                 List<@Nullable Object> params, Arguments arguments, Object caller, int timeoutMillis);
+
+        /** It may throw as {@link #run} does. */
+        default KeyOwners owners(List<@Nullable Object> params, Arguments arguments) {
+            return KeyOwners.NONE;
+        }
     }
 
     /** @param lastNode the node that it waited for longest, if that is known */
