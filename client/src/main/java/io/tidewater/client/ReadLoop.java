@@ -40,6 +40,7 @@ final class ReadLoop {
     private final NodeHealth health;
     private final ScheduledExecutorService loop;
     private final ReadPace pace = new ReadPace(System.nanoTime());
+    private final KeyRouter keys;
     private final Set<Read> open = new LinkedHashSet<>();
     private final List<Read> gathered = new ArrayList<>();
     private @Nullable Future<?> gathering;
@@ -53,6 +54,8 @@ final class ReadLoop {
         this.links = links;
         this.health = health;
         this.loop = links.loop();
+        this.keys = new KeyRouter(
+                query -> nodes.call(ClientProtocol.KEY_OWNERS, query::toRequest, Nodes.Retry.IMPATIENTLY), health);
     }
 
     /** Any thread may call. */
@@ -82,6 +85,12 @@ final class ReadLoop {
     }
 
     private void gather(Read read) {
+        // Reads that share a packet save more than a hop would.
+        String owner = pace.runLength(open.size()) > 1 ? null : keys.ownerFor(read.query, System.nanoTime());
+        if (owner != null) {
+            read.attemptOn(owner);
+            return;
+        }
         gathered.add(read);
         if (gathered.size() >= pace.runLength(open.size())) {
             sendGathered();

@@ -2,6 +2,7 @@ package io.tidewater.reads.rows;
 
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.util.List;
@@ -35,9 +36,6 @@ public record Subject(
     /** A time before all others. A mirror that starts here has every row, even those without a time. */
     public static final long ALWAYS = Long.MIN_VALUE;
 
-    /** A prime, so that keys which are all multiples of ten or of sixteen still spread. */
-    private static final int SPREAD = 1_021;
-
     public Subject(
             long tableId,
             int schemaVersion,
@@ -53,7 +51,7 @@ public record Subject(
 
     /** A key is its own word if it is a whole number, and otherwise its hash. */
     public static int shardOf(long keyWord, int shardCount) {
-        return shardCount == 1 ? 0 : Math.floorMod(keyWord, SPREAD) % shardCount;
+        return KeyOwners.shardOf(keyWord, shardCount);
     }
 
     public Subject inShard(int other, int count) {
@@ -73,7 +71,7 @@ public record Subject(
     /** SQL for whether an INTEGER or BIGINT key is {@linkplain #shardOf of} one of these shards. */
     public String shardCondition(String keySql, List<Integer> shards) {
         String list = shards.stream().map(String::valueOf).collect(Collectors.joining(", "));
-        return "(%s %% %d + %<d) %% %<d %% %d IN (%s)".formatted(keySql, SPREAD, shardCount, list);
+        return "(%s %% %d + %<d) %% %<d %% %d IN (%s)".formatted(keySql, KeyOwners.SPREAD, shardCount, list);
     }
 
     /** The least value of the time column that is not before this moment. */

@@ -6,6 +6,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.KeyOwners;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.sql.Access;
@@ -58,6 +59,26 @@ public final class ShortReadRouter implements ShortReads {
     @Override
     public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
         return request.sql().length() > PlanCache.MAX_SQL_CHARS ? DECLINED : new Attempt(request, access).start();
+    }
+
+    @Override
+    public KeyOwners ownersOf(QueryRequest request, Access access) {
+        if (request.sql().length() > PlanCache.MAX_SQL_CHARS || !mayBeSelect(request.sql())) {
+            return KeyOwners.NONE;
+        }
+        Literals written = new Literals(request.sql(), request.params());
+        Literals statement = plans.find(written.sql()) != null
+                ? written
+                : Objects.requireNonNullElse(PlanCache.shapeOf(written.sql(), written.params()), written);
+        CachedPlan plan = plans.find(statement.sql());
+        if (plan == null || !access.allows(Access.Right.READ, plan.table)) {
+            return KeyOwners.NONE;
+        }
+        Arguments arguments = new Arguments(statement.params(), plan.parameterCount, Instant.now());
+        return routesOf(plan, statement.sql()).stream()
+                .findFirst()
+                .map(route -> route.statement().owners(statement.params(), arguments))
+                .orElse(KeyOwners.NONE);
     }
 
     private final class Attempt {
