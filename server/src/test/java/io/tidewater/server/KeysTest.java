@@ -232,6 +232,14 @@ class KeysTest {
                 .contains("815")
                 .doesNotContain("hidden", "4711");
         assertThat(sql(ADMIN, definitions).ok().get("rows").toString()).contains("hidden", "4711");
+
+        expect(true, sql(owner, "SHOW CREATE VIEW own"));
+        expect(false, sql(owner, "SHOW CREATE VIEW above"));
+        expect(false, sql(owner, "SHOW CREATE TABLE hidden"));
+        sql(ADMIN, "CREATE VIEW replaced_view AS FROM hidden").ok();
+        expect(false, sql(owner, "CREATE OR REPLACE VIEW replaced_view AS FROM shown"));
+        expect(false, sql(owner, "CREATE OR REPLACE VIEW own AS FROM hidden"));
+        expect(true, sql(owner, "CREATE OR REPLACE VIEW own AS FROM shown"));
     }
 
     @Test

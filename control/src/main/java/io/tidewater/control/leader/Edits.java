@@ -37,6 +37,8 @@ final class Edits {
                         ? Problem.of(ErrorCode.INVALID_SQL, "Table %s already exists".formatted(table.name()))
                         : refusalOfDefinition(table, draft, memoryBytes);
             case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft, memoryBytes);
+            case Command.MoveViews(TableDefinition from, TableDefinition to) ->
+                refusalOfDefinition(to, from, draft, memoryBytes);
             case Command.DropTable _ -> null;
             case Command.RaiseLevel(int level) -> refusalOfLevel(level, draft);
             case Command.SetCredential credential ->
@@ -52,6 +54,10 @@ final class Edits {
     static @Nullable Problem overtaken(Command.Edit edit, Draft draft) {
         return switch (edit) {
             case Command.AlterTable(TableDefinition table) -> refusalUnlessAt(table.id(), table.revision() - 1, draft);
+            case Command.MoveViews(TableDefinition from, TableDefinition to) -> {
+                Problem problem = overtaken(new Command.AlterTable(from), draft);
+                yield problem != null ? problem : overtaken(new Command.AlterTable(to), draft);
+            }
             case Command.DropTable(long tableId, long revision) -> refusalUnlessAt(tableId, revision, draft);
             case Command.CreateTable _, Command.SetCredential _, Command.RaiseLevel _ -> null;
         };
@@ -62,6 +68,10 @@ final class Edits {
             case Command.CreateTable(TableDefinition table) -> planner.placeTable(table);
             case Command.AlterTable(TableDefinition table) ->
                 Objects.requireNonNull(draft.tables().get(table.id())).redefine(table);
+            case Command.MoveViews(TableDefinition from, TableDefinition to) -> {
+                apply(new Command.AlterTable(from), draft, planner);
+                apply(new Command.AlterTable(to), draft, planner);
+            }
             case Command.DropTable(long tableId, long _) -> draft.tables().remove(tableId);
             case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
             case Command.RaiseLevel(int level) -> draft.setLedger(draft.ledger().raisedTo(level));
@@ -129,6 +139,12 @@ final class Edits {
     }
 
     private static @Nullable Problem refusalOfDefinition(TableDefinition table, Draft draft, long memoryBytes) {
+        return refusalOfDefinition(table, null, draft, memoryBytes);
+    }
+
+    /** @param giver the next revision of a table that gives up names in the same edit */
+    private static @Nullable Problem refusalOfDefinition(
+            TableDefinition table, @Nullable TableDefinition giver, Draft draft, long memoryBytes) {
         if (table.partitionCount() < 1 || table.partitionCount() > MAX_PARTITIONS) {
             return Problem.of(
                     ErrorCode.INVALID_SQL,
@@ -146,6 +162,7 @@ final class Edits {
         draft.tables().values().stream()
                 .map(Draft.Table::definition)
                 .filter(other -> other.id() != table.id())
+                .map(other -> giver != null && giver.id() == other.id() ? giver : other)
                 .flatMap(Edits::namesAndKinds)
                 .forEach(name -> kinds.put(name.getKey(), name.getValue()));
         for (Map.Entry<String, String> name : namesAndKinds(table).toList()) {

@@ -72,7 +72,10 @@ final class Leases {
         }
         // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
         // once.
-        return (edit instanceof Command.CreateTable || edit instanceof Command.AlterTable) && Leases.isUnsettled(draft);
+        return (edit instanceof Command.CreateTable
+                        || edit instanceof Command.AlterTable
+                        || edit instanceof Command.MoveViews)
+                && Leases.isUnsettled(draft);
     }
 
     private boolean isKnownDue(long tableId) {

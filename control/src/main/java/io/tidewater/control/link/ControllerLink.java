@@ -352,6 +352,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> moveViews(TableDefinition from, TableDefinition to, Deadline deadline) {
+        return request(new Command.MoveViews(from, to), deadline);
+    }
+
+    @Override
     public CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline) {
         return request(new Command.DropTable(tableId, revision), deadline);
     }

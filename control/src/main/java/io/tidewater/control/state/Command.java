@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Refresh.class, name = "Refresh"),
     @JsonSubTypes.Type(value = Command.CreateTable.class, name = "CreateTable"),
     @JsonSubTypes.Type(value = Command.AlterTable.class, name = "AlterTable"),
+    @JsonSubTypes.Type(value = Command.MoveViews.class, name = "MoveViews"),
     @JsonSubTypes.Type(value = Command.DropTable.class, name = "DropTable"),
     @JsonSubTypes.Type(value = Command.SetCredential.class, name = "SetCredential"),
     @JsonSubTypes.Type(value = Command.RaiseLevel.class, name = "RaiseLevel"),
@@ -31,6 +32,9 @@ public sealed interface Command {
     record CreateTable(TableDefinition table) implements Edit {}
 
     record AlterTable(TableDefinition table) implements Edit {}
+
+    /** Alters two tables at once. The first only loses plain views, and the second gains views of those names. */
+    record MoveViews(TableDefinition from, TableDefinition to) implements Edit {}
 
     /** Erases the table, if it is at this revision. It is checked before the edit becomes pending. */
     record DropTable(long tableId, long revision) implements Edit {}

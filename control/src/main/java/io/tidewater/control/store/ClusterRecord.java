@@ -111,6 +111,10 @@ public record ClusterRecord(
                 created = List.of(table.id());
             }
             case Command.AlterTable(TableDefinition table) -> tables.put(table.id(), table);
+            case Command.MoveViews(TableDefinition from, TableDefinition to) -> {
+                tables.put(from.id(), from);
+                tables.put(to.id(), to);
+            }
             case Command.DropTable(long tableId, long _) -> {
                 tables.remove(tableId);
                 dropped = List.of(tableId);

@@ -299,10 +299,17 @@ public final class RecordKeeper {
     }
 
     private @Nullable Problem applyToCatalog(Command.Edit edit, long incarnation) {
+        // A drop may have closed the table already, so it can only go forward. So can a move that is half done.
+        boolean mustFinish = edit instanceof Command.DropTable;
         try {
             switch (edit) {
                 case Command.CreateTable(TableDefinition table) -> create(table, incarnation);
                 case Command.AlterTable(TableDefinition table) -> define(table, incarnation);
+                case Command.MoveViews(TableDefinition from, TableDefinition to) -> {
+                    define(to, incarnation);
+                    mustFinish = true;
+                    define(from, incarnation);
+                }
                 case Command.DropTable(long tableId, long _) ->
                     tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
                 case Command.SetCredential _, Command.RaiseLevel _ -> {}
@@ -310,8 +317,7 @@ public final class RecordKeeper {
             return null;
         } catch (RuntimeException e) {
             TidewaterException failure = TidewaterException.from(e);
-            // A drop may have closed the table already, so it can only go forward.
-            if (failure.code().isTransient() || edit instanceof Command.DropTable) {
+            if (failure.code().isTransient() || mustFinish) {
                 throw failure;
             }
             return failure.problem();

@@ -102,6 +102,11 @@ public interface Cluster {
      */
     CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline);
 
+    /** Like {@link #alterTable}, for two tables at once: one that only loses plain views, and one that gains views of those names. */
+    default CompletableFuture<Void> moveViews(TableDefinition from, TableDefinition to, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
     /** Erases a table for good. If it is no longer at this revision, this fails as {@link #alterTable} does. */
     CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline);
 

@@ -36,7 +36,8 @@ public final class LiveScans implements Scans {
     }
 
     /** Whether the rows as they were written are all that such a read needs. */
-    boolean isAsStored(Cut cut, @Nullable PositionRanges only, List<Column> columns, List<ColumnFilter> filters) {
+    public boolean isAsStored(
+            Cut cut, @Nullable PositionRanges only, List<Column> columns, List<ColumnFilter> filters) {
         Start start = startOf(cut);
         return (!DeadRows.mayBeIn(start.table) || new DeadRows(start, cut, only, filters).areNone())
                 && !columns.contains(Column.SIGN);

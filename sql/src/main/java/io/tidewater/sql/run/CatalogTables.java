@@ -134,9 +134,7 @@ final class CatalogTables {
                 switch (entry.kind()) {
                     case VIEW -> entry.view().sql();
                     case PLAIN_VIEW ->
-                        mayReadSources(entry, access, new HashSet<>())
-                                ? entry.plainView().sql()
-                                : null;
+                        mayReadSources(entry, access) ? entry.plainView().sql() : null;
                     case TABLE, INDEX -> indexedColumn(entry);
                 },
                 primaryKeyOf(entry).isEmpty() ? null : String.join(", ", primaryKeyOf(entry)),
@@ -156,6 +154,10 @@ final class CatalogTables {
     }
 
     /** A plain view's text can tell about every table that it reads. One that is gone goes by its name. */
+    boolean mayReadSources(Entry view, Access access) {
+        return mayReadSources(view, access, new HashSet<>());
+    }
+
     private boolean mayReadSources(Entry view, Access access, Set<String> seen) {
         return view.plainView().sources().stream()
                 .allMatch(name -> !seen.add(name)

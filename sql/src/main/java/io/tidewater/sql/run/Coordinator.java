@@ -54,6 +54,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
     private static final List<ResultColumn> DELETE_COLUMNS =
             List.of(ResultColumn.of("rows", ColumnType.BIGINT), text("token"));
+    private static final List<ResultColumn> STATEMENT_COLUMNS = List.of(text("statement"));
     private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
     private static final List<ResultColumn> DESCRIPTION_COLUMNS =
             List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
@@ -66,6 +67,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final Selects selects;
     private final Inserts inserts;
     private final Ddl ddl;
+    private final ShowCreate showCreate;
     private final Semaphore pauses = new Semaphore(MAX_PAUSED);
 
     public Coordinator(
@@ -91,6 +93,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer, node.memory());
+        showCreate = new ShowCreate(names, catalogTables, parser, views);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, node.settings());
     }
 
@@ -248,6 +251,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 case Command.Delete delete ->
                     new Description(
                             describe(request, delete.start(), access, deadline).parameters(), List.of());
+                case Command.ShowCreate _ -> new Description(List.of(), STATEMENT_COLUMNS);
                 case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
                 case Command.DescribeTable _, Command.DescribeSelect _ ->
                     new Description(List.of(), DESCRIPTION_COLUMNS);
@@ -374,6 +378,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         names.all(query.access()).stream()
                                 .map(entry -> List.of(entry.name(), CatalogTables.kindOf(entry))),
                         query);
+            case Command.ShowCreate show ->
+                listing("SHOW", head(STATEMENT_COLUMNS), Stream.of(List.of(showCreate.statement(show, query))), query);
             case Command.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
             case Command.DescribeSelect(int start) ->
                 description(

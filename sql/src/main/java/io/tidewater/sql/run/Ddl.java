@@ -31,11 +31,13 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -280,16 +282,48 @@ final class Ddl {
         }
         TableDefinition table =
                 find(sources.getFirst(), false, query).orElseThrow().table();
-        if (isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
+        Optional<Entry> old = names.findKnown(create.name()).filter(_ -> create.orReplace());
+        old.ifPresent(entry -> {
+            query.access().require(Access.Right.ADMIN, entry.table());
+            entry.require(ObjectKind.PLAIN_VIEW);
+        });
+        if (old.isPresent() || isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
             for (ResultColumn column :
                     selects.describe(select, query.access(), query.deadline()).columns()) {
                 if (Confinement.isClockWord(column.name())) {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
             }
+            if (leadTo(sources, create.name(), new HashSet<>())) {
+                throw SqlErrors.invalid("The view %s would read itself", create.name());
+            }
             String sql = query.sql().substring(create.start()).strip();
-            replace(Definitions.addPlainView(table, new PlainView(newId(), create.name(), sql, sources)), query);
+            // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
+            PlainView view = new PlainView(newId(), create.name(), sql, sources);
+            old.ifPresentOrElse(
+                    entry -> replacePlainView(entry, table, view, query),
+                    () -> replace(Definitions.addPlainView(table, view), query));
         }
+    }
+
+    private void replacePlainView(Entry old, TableDefinition table, PlainView view, RunningQuery query) {
+        if (old.table().id() == table.id()) {
+            replace(Definitions.replacePlainView(old.table(), old.plainView(), view), query);
+        } else {
+            Definitions.Move move = Definitions.movePlainView(old.table(), old.plainView(), table, view);
+            propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
+        }
+    }
+
+    /** Whether the name is one of these sources, or is read by a plain view among them. */
+    private boolean leadTo(List<String> sources, String name, Set<String> seen) {
+        return sources.stream()
+                .filter(seen::add)
+                .anyMatch(source -> source.equalsIgnoreCase(name)
+                        || names.findKnown(source)
+                                .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW
+                                        && leadTo(entry.plainView().sources(), name, seen))
+                                .isPresent());
     }
 
     private void alter(Command.AlterTable alter, RunningQuery query) {

@@ -17,18 +17,20 @@ import java.util.stream.Collectors;
 final class Explanation {
     private static final int MAX_LISTED_VALUES = 10;
 
+    private final Selects.Planned select;
     private final Inputs inputs;
     private final Plan plan;
     private final List<String> lines = new ArrayList<>();
 
-    private Explanation(Inputs inputs, Plan plan) {
-        this.plan = plan;
-        this.inputs = inputs;
+    private Explanation(Selects.Planned select) {
+        this.select = select;
+        this.plan = select.plan();
+        this.inputs = select.inputs();
     }
 
     static List<String> of(Selects.Planned select) {
         select.adaptUnread();
-        Explanation explanation = new Explanation(select.inputs(), select.plan());
+        Explanation explanation = new Explanation(select);
         explanation.lines.add("Coordinator, as a %s query".formatted(select.isLong() ? "long" : "short"));
         explanation.lines.add("  runs: " + select.plan().sql());
         if (select.steps().isPresent()) {
@@ -44,8 +46,10 @@ final class Explanation {
 
     private void describe(Read read, String indent) {
         Inputs.Parts parts = inputs.partsOf(read).orElse(null);
+        boolean isAsStored = parts != null || select.isAsStored(read);
         boolean isInPlace = indent.isEmpty() && plan.inPlace().contains(read.input());
-        lines.add(indent + read.input() + ": " + (parts == null ? title(read) : title(parts))
+        lines.add(indent + read.input() + ": "
+                + (parts != null ? title(parts) : isAsStored ? title(read) : titleWithDeadRows(read))
                 + (isInPlace ? ", read in place" : ""));
         String inner = indent + "  ";
         List<Column> fields = switch (read) {
@@ -68,7 +72,14 @@ final class Explanation {
             lines.add(inner + "each part runs: " + parts.split().sql());
             parts.split().reads().forEach(scan -> describe(scan, inner));
         }
-        if (read instanceof Read.Scan scan && scan.fragment() != null) {
+        if (!isAsStored) {
+            lines.add(inner + "leaves out dead rows, which were replaced or deleted");
+            if (read instanceof Read.Scan scan && scan.fragment() != null) {
+                lines.add(inner
+                        + (scan.table().primaryKey() == null ? "then each fragment runs: " : "then one node runs: ")
+                        + scan.fragment().sql());
+            }
+        } else if (read instanceof Read.Scan scan && scan.fragment() != null) {
             lines.add(inner + "each fragment runs: " + scan.fragment().sql());
             if (pruned.exact() && scan.fragment().rollup() != null) {
                 lines.add(inner + "or rolls its rows up directly");
@@ -127,6 +138,21 @@ final class Explanation {
                                 ? ", totalled on each node"
                                 : view.limit().count() != null ? ", of its first groups" : "");
             case Read.Internal internal -> "system." + internal.table().name();
+        };
+    }
+
+    /** Neither a view's pieces nor an index's order can be used. */
+    private static String titleWithDeadRows(Read read) {
+        return switch (read) {
+            case Read.Search search ->
+                "search of %s in index %s"
+                        .formatted(search.table().name(), search.index().name());
+            case Read.View view ->
+                "view %s, computed from a scan of %s"
+                        .formatted(
+                                view.view().definition().name(),
+                                view.view().table().name());
+            case Read.Scan _, Read.Internal _ -> title(read);
         };
     }
 

@@ -110,6 +110,7 @@ final class Selects {
         private final Snapshot snapshot;
         private final Map<String, Source> sources;
         private final Unerased unerased;
+        private final LiveScans scans;
         private final Inputs inputs;
 
         private Plan plan;
@@ -159,18 +160,22 @@ final class Selects {
                     readers.catalog(),
                     engine,
                     Stream.concat(tables.stream(), atCuts.stream()).toList());
-            inputs = new Inputs(engine, ofLiveRows(atCuts), unerased, systemTables, query, snapshot, arguments);
+            scans = liveScans(atCuts);
+            inputs = new Inputs(engine, ofLiveRows(), unerased, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
         }
 
-        private Readers ofLiveRows(List<TableDefinition> tables) {
-            LiveScans scans = new LiveScans(
+        private LiveScans liveScans(List<TableDefinition> tables) {
+            return new LiveScans(
                     unerased,
                     engine,
                     tables.stream()
                             .map(table -> Since.startOf(query.request(), table, snapshot.cut(table.id())))
                             .toList());
+        }
+
+        private Readers ofLiveRows() {
             return new Readers(
                     readers.cuts(),
                     readers.catalog(),
@@ -199,6 +204,25 @@ final class Selects {
 
         Inputs inputs() {
             return inputs;
+        }
+
+        /** Whether the read takes its rows as they were written, without looking for dead ones. */
+        boolean isAsStored(Read read) {
+            List<ColumnFilter> filters = inputs.filters(read).filters();
+            return switch (read) {
+                case Read.Scan scan -> isAsStored(scan.table(), scan.fields(), filters);
+                case Read.Search search -> isAsStored(search.table(), search.fields(), filters);
+                case Read.View view ->
+                    isAsStored(
+                            view.view().table(),
+                            view.view().plan().tableColumns(),
+                            Pruning.rowFilters(view.view().plan(), filters));
+                case Read.Internal _ -> true;
+            };
+        }
+
+        private boolean isAsStored(TableDefinition table, List<Column> columns, List<ColumnFilter> filters) {
+            return scans.isAsStored(snapshot.cut(table.id()), snapshot.only(table.id()), columns, filters);
         }
 
         boolean isLong() {
@@ -418,9 +442,11 @@ final class Selects {
 
     /** The caller's own rights count for all that a view reads. */
     private ParsedSelect expandViews(ParsedSelect statement, Access access, Deadline deadline) {
+        // A view that is replaced meanwhile must have one text throughout the statement.
+        Map<String, Optional<Entry>> found = new HashMap<>();
         return statement.expand(path -> SystemTables.isNamedBy(path)
                 ? Optional.empty()
-                : names.findKnown(CommandParser.tableName(path))
+                : found.computeIfAbsent(Identifiers.fold(CommandParser.tableName(path)), names::findKnown)
                         .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
                         .map(entry -> entry.usedBy(access, Access.Right.READ))
                         .map(entry -> parse(entry.plainView().sql(), 0, deadline)));

@@ -17,6 +17,8 @@ public sealed interface Command {
 
     record ShowTables() implements Command {}
 
+    record ShowCreate(ObjectKind kind, String name) implements Command {}
+
     record DescribeTable(List<String> path) implements Command {}
 
     record DescribeSelect(int start) implements Command {}
@@ -47,7 +49,8 @@ public sealed interface Command {
         }
     }
 
-    record CreateView(ObjectKind kind, String name, boolean ifNotExists, int start) implements Definition {
+    record CreateView(ObjectKind kind, String name, boolean ifNotExists, boolean orReplace, int start)
+            implements Definition {
         @Override
         public String tag() {
             return "CREATE " + kind.words();

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 public final class CommandParser {
     private static final Set<String> QUERY_WORDS =
             Set.of("SELECT", "WITH", "FROM", "VALUES", "TABLE", "PIVOT", "UNPIVOT");
-    private static final Set<String> CONSTRAINT_WORDS =
+    static final Set<String> CONSTRAINT_WORDS =
             Set.of("PRIMARY", "UNIQUE", "FOREIGN", "CHECK", "CONSTRAINT", "DEFAULT", "REFERENCES");
 
     private static final int REAL_PRECISION = 24;
@@ -74,7 +74,12 @@ public final class CommandParser {
                 yield ended(keyword.equals("UNDROP") ? new Command.Undrop(name) : new Command.Purge(name));
             }
             case "SHOW" -> {
-                tokens.expect("TABLES");
+                if (tokens.accept("CREATE")) {
+                    yield ended(new Command.ShowCreate(objectKind(), tableName(path())));
+                }
+                if (!tokens.accept("TABLES")) {
+                    throw tokens.expected("TABLES or CREATE");
+                }
                 yield ended(new Command.ShowTables());
             }
             case "DESCRIBE", "DESC" -> {
@@ -112,6 +117,14 @@ public final class CommandParser {
     }
 
     private Command create() {
+        boolean orReplace = tokens.accept("OR REPLACE");
+        if (orReplace && !tokens.isAt("VIEW")) {
+            throw tokens.errorAt(
+                    tokens.peek(), "OR REPLACE is only for a plain VIEW. Drop anything else, and create it again");
+        }
+        if (orReplace && tokens.isAt("VIEW IF NOT EXISTS")) {
+            throw tokens.errorAt(tokens.peek(), "Write OR REPLACE or IF NOT EXISTS, but not both");
+        }
         if (tokens.accept("TABLE")) {
             return ended(createTable());
         }
@@ -121,7 +134,7 @@ public final class CommandParser {
             String name = tableName(path());
             tokens.expect("AS");
             return new Command.CreateView(
-                    materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, queryStart());
+                    materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, orReplace, queryStart());
         }
         if (!tokens.accept("SEARCH INDEX")) {
             throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
@@ -301,19 +314,21 @@ public final class CommandParser {
         return new Command.WidenColumn(name, type());
     }
 
-    private Command drop() {
-        ObjectKind kind;
+    private ObjectKind objectKind() {
         if (tokens.accept("TABLE")) {
-            kind = ObjectKind.TABLE;
+            return ObjectKind.TABLE;
         } else if (tokens.accept("MATERIALIZED VIEW")) {
-            kind = ObjectKind.VIEW;
+            return ObjectKind.VIEW;
         } else if (tokens.accept("VIEW")) {
-            kind = ObjectKind.PLAIN_VIEW;
+            return ObjectKind.PLAIN_VIEW;
         } else if (tokens.accept("SEARCH INDEX") || tokens.accept("INDEX")) {
-            kind = ObjectKind.INDEX;
-        } else {
-            throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
+            return ObjectKind.INDEX;
         }
+        throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
+    }
+
+    private Command drop() {
+        ObjectKind kind = objectKind();
         boolean ifExists = tokens.accept("IF EXISTS");
         String name = tableName(path());
         boolean restrict = !tokens.accept("CASCADE") && tokens.accept("RESTRICT");

@@ -13,6 +13,7 @@ import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.Confinement;
 import io.tidewater.sql.plan.Spelling;
 import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -160,6 +161,33 @@ public final class Definitions {
     public static TableDefinition addPlainView(TableDefinition table, PlainView view) {
         objectName(view.name());
         return table.withPlainViews(plus(table.plainViews(), view));
+    }
+
+    public static TableDefinition replacePlainView(TableDefinition table, PlainView old, PlainView view) {
+        objectName(view.name());
+        return table.withPlainViews(table.plainViews().stream()
+                .map(kept -> kept.equals(old) ? view : kept)
+                .toList());
+    }
+
+    /** The next revisions of a table that loses plain views, and of the one that gains them. */
+    public record Move(TableDefinition from, TableDefinition to) {}
+
+    /** Replaces a view by one of another table. The views that belonged to its table through it go along. */
+    public static Move movePlainView(TableDefinition from, PlainView old, TableDefinition to, PlainView view) {
+        objectName(view.name());
+        List<PlainView> staying = new ArrayList<>(from.plainViews());
+        staying.remove(old);
+        List<PlainView> moving = new ArrayList<>(List.of(view));
+        for (int index = 0; index < moving.size(); index++) {
+            String name = moving.get(index).name();
+            staying.stream()
+                    .filter(other -> other.sources().getFirst().equalsIgnoreCase(name))
+                    .forEach(moving::add);
+            staying.removeAll(moving);
+        }
+        moving.addAll(0, to.plainViews());
+        return new Move(from.withPlainViews(List.copyOf(staying)), to.withPlainViews(List.copyOf(moving)));
     }
 
     public static TableDefinition dropPlainView(TableDefinition table, PlainView view) {

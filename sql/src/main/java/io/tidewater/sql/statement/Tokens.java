@@ -4,6 +4,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,6 +62,21 @@ public final class Tokens {
             end = token.end;
         }
         return text.toString();
+    }
+
+    /** Whether the second statement is the first, but for names that were changed. The map's keys are folded. */
+    public static boolean differOnlyBy(String first, String second, Map<String, String> newNames) {
+        Tokens left = new Tokens(first);
+        Tokens right = new Tokens(second);
+        while (left.next.kind == right.next.kind && left.next.kind != Kind.END) {
+            Token old = left.take();
+            String text = right.take().text;
+            if (!text.equals(old.text)
+                    && (old.kind == Kind.STRING || !text.equals(newNames.get(Identifiers.fold(old.text))))) {
+                return false;
+            }
+        }
+        return left.next.kind == right.next.kind;
     }
 
     Token peek() {

@@ -209,6 +209,12 @@ final class Backend {
             throw SqlState.ACTIVE_TRANSACTION.error(change.keyword().toUpperCase(Locale.ROOT)
                     + " cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
         }
+        if (block != null
+                && change.keyword().equals("create")
+                && isOrReplace(change.sql().text())) {
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "CREATE OR REPLACE cannot be rolled back, so it cannot run in a transaction; turn autocommit on");
+        }
         if (writes && (block == null ? session.holdsRows() : !block.mayDefine(change.keyword()))) {
             throw SqlState.ACTIVE_TRANSACTION.error(
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
@@ -239,6 +245,10 @@ final class Backend {
         } catch (TidewaterException e) {
             throw explain(noteFailure(e), change.sql());
         }
+    }
+
+    private static boolean isOrReplace(String create) {
+        return Lexer.all(create).stream().skip(1).limit(1).anyMatch(word -> word.is("or"));
     }
 
     void awaitStage(List<Token> tokens, String stage) {

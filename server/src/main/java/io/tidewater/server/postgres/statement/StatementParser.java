@@ -76,7 +76,8 @@ public final class StatementParser {
             words.expect(",");
             return new Statement.Wait(tokens, closed(argument()));
         }
-        if (keyword.equals("show") && words.peek(1).is("tables")) {
+        if (keyword.equals("show")
+                && (words.peek(1).is("tables") || words.peek(1).is("create"))) {
             return new Statement.Read(words.rest());
         }
         return switch (keyword) {
