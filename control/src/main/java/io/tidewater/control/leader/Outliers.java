@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the few nodes that answer their peers far later than the others do. It reads no clock. See journal/slow-nodes.md. */
 final class Outliers {
@@ -52,27 +54,42 @@ final class Outliers {
         return standing != null && standing.slow;
     }
 
-    /** Takes each node's latest measurements of its peers, in microseconds. */
-    void judge(List<Map<String, Integer>> measurements, long nowMillis) {
+    /**
+     * @param measurements each node's latest of its peers, in microseconds
+     * @param roles groups of nodes that do the same work. All of one may be late beside the idle rest, with nothing wrong in any
+     */
+    void judge(List<Map<String, Integer>> measurements, List<List<String>> roles, long nowMillis) {
         Map<String, Integer> times = agreedTimes(measurements);
         long limitMicros = times.size() < 3
                 ? Long.MAX_VALUE
                 : Math.max(LATE_MICROS, (long) LATE_RATIO * lowerMedian(times.values()));
-        int most = Math.max(1, standings.size() / SLOW_ONE_IN);
-        boolean fewAreLate =
-                times.values().stream().filter(micros -> micros >= limitMicros).count() <= most;
-        long places = most - times.keySet().stream().filter(this::isSlow).count();
+
+        Set<String> excused = Stream.<Collection<String>>concat(Stream.of(standings.keySet()), roles.stream())
+                .filter(group -> group.stream()
+                                .filter(id -> times.getOrDefault(id, 0) >= limitMicros)
+                                .count()
+                        > mostSlowAmong(group))
+                .flatMap(Collection::stream)
+                .collect(Collectors.toSet());
+        long places = mostSlowAmong(standings.keySet())
+                - times.keySet().stream().filter(this::isSlow).count();
         for (Map.Entry<String, Standing> entry : standings.entrySet()) {
             Standing standing = entry.getValue();
             Integer micros = times.get(entry.getKey());
             long forMillis = nowMillis - standing.agreedAtMillis;
-            if (micros == null || (standing.slow ? micros >= limitMicros : micros < limitMicros || !fewAreLate)) {
+            if (micros == null
+                    || (standing.slow
+                            ? micros >= limitMicros
+                            : micros < limitMicros || excused.contains(entry.getKey()))) {
                 standing.agreedAtMillis = nowMillis;
             } else if (standing.slow && forMillis >= FIRST_PROBATION_MILLIS << standing.relapses) {
                 standing.slow = false;
                 standing.agreedAtMillis = nowMillis;
                 standing.clearedAtMillis = nowMillis;
-            } else if (!standing.slow && forMillis >= LASTING_MILLIS && places-- > 0) {
+            } else if (!standing.slow
+                    && forMillis >= LASTING_MILLIS
+                    && hasPlaceInItsRole(entry.getKey(), roles, times.keySet())
+                    && places-- > 0) {
                 standing.slow = true;
                 standing.agreedAtMillis = nowMillis;
                 standing.relapses = nowMillis - standing.clearedAtMillis > FORGIVE_AFTER_MILLIS
@@ -80,6 +97,19 @@ final class Outliers {
                         : Math.min(standing.relapses + 1, MAX_DOUBLINGS);
             }
         }
+    }
+
+    private boolean hasPlaceInItsRole(String nodeId, List<List<String>> roles, Set<String> measured) {
+        return roles.stream()
+                .filter(group -> group.contains(nodeId))
+                .allMatch(group -> group.stream()
+                                .filter(id -> isSlow(id) && measured.contains(id))
+                                .count()
+                        < mostSlowAmong(group));
+    }
+
+    private static int mostSlowAmong(Collection<String> nodeIds) {
+        return Math.max(1, nodeIds.size() / SLOW_ONE_IN);
     }
 
     /** A slow node finds all its peers late, and a bad link makes one late, so most of at least two must agree. */

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,14 @@ final class Roster implements Health {
     /** That change has committed. The syncs that follow renew the leases. */
     void proved() {
         contacts.values().forEach(contact -> contact.proved(state));
+        // Writes and reads wait until these have the news, so they get it first, and within the leader's own budget.
+        Stream.of(
+                        state.ring(),
+                        state.cluster().reads().hubs(),
+                        state.cluster().reads().readers())
+                .flatMap(List::stream)
+                .filter(contacts::containsKey)
+                .forEach(nodeId -> syncIfDue(nodeId, Objects.requireNonNull(contacts.get(nodeId))));
         syncAll();
     }
 
@@ -226,7 +235,7 @@ final class Roster implements Health {
         caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
         List<Map<String, Integer>> answerTimes = new ArrayList<>();
         forEachReport((_, report) -> answerTimes.add(report.answerMicros()));
-        outliers.judge(answerTimes, nowMillis);
+        outliers.judge(answerTimes, List.of(draft.ring(), draft.reads().readers()), nowMillis);
         draft.members().replaceAll((nodeId, member) -> {
             Contact contact = contacts.get(nodeId);
             if (contact == null || member.state() == Member.State.GONE) {

@@ -11,6 +11,7 @@ import io.tidewater.spi.cluster.Member;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -58,6 +59,30 @@ class CostTest {
         assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
         assertThat(meter.newsBytes() / size).as("bytes of news for each node").isLessThan(40_000);
         meter.print("replace");
+    }
+
+    @Test
+    void aThousandMembersLoseAZoneAndGetItBack() {
+        Simulation cluster = RolesByLoadTest.withDefaults(1_000, 2_272);
+        Meter meter = new Meter(cluster, 1_000);
+        List<String> zone =
+                IntStream.range(0, 333).mapToObj(i -> "n" + (3 * i + 1)).toList();
+        cluster.run(10_000);
+        meter.print("idle 10 s");
+
+        zone.forEach(cluster::kill);
+        assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
+        cluster.run(10_000);
+        meter.print("zone lost");
+
+        zone.forEach(id -> cluster.start(id, "z1", true));
+        cluster.settle();
+        meter.print("it returns");
+
+        zone.forEach(id -> cluster.nodes.get(id).link.setCold(false));
+        cluster.settle();
+        assertEven(cluster, 120);
+        meter.print("it is warm");
     }
 
     @Test

@@ -181,6 +181,22 @@ class RolesByLoadTest {
     }
 
     @Test
+    void nodesAreNotSlowBesideIdleOnesIfTheirWholeRoleIsLate() {
+        start(66);
+
+        for (List<String> late : List.of(ring(), reads().readers(), ring().subList(0, 2))) {
+            Map<String, Integer> micros = cluster.nodes.keySet().stream()
+                    .collect(Collectors.toMap(id -> id, id -> late.contains(id) ? 50_000 : 500));
+            List.of("n0", "n1").forEach(id -> cluster.nodes.get(id).link.setAnswerMicros(micros));
+            cluster.run(6_000);
+
+            assertThat(cluster.state().members().values())
+                    .filteredOn(member -> !member.isOnDuty())
+                    .hasSize(late.size() == 2 ? 2 : 0);
+        }
+    }
+
+    @Test
     void aNewLeaderMovesNothing() {
         start(36);
         read(10, 4_000, 100);
