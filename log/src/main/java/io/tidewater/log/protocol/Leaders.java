@@ -1,5 +1,7 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.core.Prefetch;
+import java.util.Iterator;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayDeque;
@@ -125,10 +127,30 @@ final class Leaders {
         progressed.clear();
     }
 
+    private void prefetchBusy(int count) {
+        long sum = 0;
+        Iterator<Leadership> next = busy.iterator();
+        Leadership[] group = new Leadership[count];
+        for (int at = 0; at < count; at++) {
+            group[at] = next.next();
+            sum += group[at].partition.replica.committedNumber();
+        }
+        for (Leadership leadership : group) {
+            sum += leadership.prefetch();
+        }
+        for (Leadership leadership : group) {
+            sum += leadership.prefetchLastProducer();
+        }
+        Prefetch.keep(sum);
+    }
+
     private void advanceBusy() {
         long now = local.now();
         unreplicatedBytes = 0;
-        for (int left = busy.size(); left > 0; left--) {
+        for (int visited = 0, count = busy.size(); visited < count; visited++) {
+            if (visited % Prefetch.GROUP == 0) {
+                prefetchBusy(Math.min(Prefetch.GROUP, count - visited));
+            }
             Leadership leadership = busy.removeFirst();
             if (leadership.isBusy()) {
                 leadership.advance();

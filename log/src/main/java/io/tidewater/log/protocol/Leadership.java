@@ -83,6 +83,7 @@ final class Leadership {
     private final DurableSpread durable;
 
     private Phase phase = Phase.STARTING;
+    private String lastProducer = "";
     private long retiredMillis;
     private long clearedTicket;
     private boolean activationReported;
@@ -132,9 +133,36 @@ final class Leadership {
                         || durable.awaitsSync());
     }
 
+    /** What an append or a commit uses. See {@link io.tidewater.core.Prefetch}. */
+    long prefetch() {
+        Waiter<?> oldest = waiters.peek();
+        long sum = replica.prefetch()
+                + uncommitted.unvouchedUntilMillis()
+                + durable.mark().position()
+                + durableWaiters.size()
+                + writers.size()
+                + (lease.isUnvouchedAt(0) && partition.counts() ? 1 : 0)
+                + (oldest == null ? 0 : oldest.answer().getNumberOfDependents());
+        for (int at = 0; at < feeds.size(); at++) {
+            sum += feeds.get(at).noted();
+        }
+        return sum;
+    }
+
+    long prefetchWriter(String name) {
+        Writer writer = writers.get(name);
+        return writer == null ? 0 : writer.producer.prefetch() + writer.usage.prefetch();
+    }
+
+    /** With many partitions, a commit is mostly of the last record alone. */
+    long prefetchLastProducer() {
+        return replica.prefetchProducer(lastProducer);
+    }
+
     /** The empty name stands for all who write without one. */
     Writer writer(String name) {
-        return writers.computeIfAbsent(name, this::recall);
+        Writer known = writers.get(name);
+        return known != null ? known : writers.computeIfAbsent(name, this::recall);
     }
 
     private Writer recall(String name) {
@@ -178,8 +206,9 @@ final class Leadership {
             uncommitted.appended(number, local.now());
             lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         }
-        for (Feed feed : feeds) {
-            feed.onAppended(number, location, end);
+        lastProducer = origin.producer();
+        for (int at = 0; at < feeds.size(); at++) {
+            feeds.get(at).onAppended(number, location, end);
         }
         leaders.markBusy(this);
         if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {

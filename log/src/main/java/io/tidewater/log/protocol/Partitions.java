@@ -1,5 +1,7 @@
 package io.tidewater.log.protocol;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.HotReader;
 import io.tidewater.log.replica.Replica;
@@ -22,6 +24,10 @@ final class Partitions {
     private final Local local;
     private final HotReader reader;
     private final Map<Long, Table> tables = new TreeMap<>();
+
+    /** The same, for the look-up that every record makes. */
+    private final LongObjectMap<Table> tablesById = new LongObjectHashMap<>();
+
     private final Map<Replica, Partition> held = new LinkedHashMap<>();
     private final Map<PartitionId, Replica> foundOnDisk = new HashMap<>();
     private final Set<Partition> behind = new HashSet<>();
@@ -71,7 +77,7 @@ final class Partitions {
 
     @Nullable
     Partition find(long tableId, int partition) {
-        Table table = tables.get(tableId);
+        Table table = tablesById.get(tableId);
         return table == null || partition < 0 || partition >= table.partitions.length
                 ? null
                 : table.partitions[partition];
@@ -120,6 +126,7 @@ final class Partitions {
         }
         Table table = known == null ? new Table(id, assignments) : known;
         tables.put(id, table);
+        tablesById.put(id, table);
         table.assignments = assignments;
         for (int number = 0; number < assignments.size(); number++) {
             Assignment assignment = assignments.get(number);
@@ -166,6 +173,7 @@ final class Partitions {
             }
         }
         tables.remove(table.id);
+        tablesById.remove(table.id);
         reader.forget(table.id);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.core.Prefetch;
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Position;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
@@ -19,6 +21,8 @@ final class Upstream {
 
     /** The answers to one push, held back until the log is synced to {@code walEnd}. */
     private record Unsynced(long walEnd, long from, long through, List<Item> answers) {}
+
+    private record Arrived(LogRecord record, int crc, @Nullable Partition partition) {}
 
     private final Local local;
     private final Partitions partitions;
@@ -88,7 +92,7 @@ final class Upstream {
         List<Item> answers = new ArrayList<>();
         long now = local.now();
         for (Block block : push.blocks()) {
-            if (!block.forEach((record, crc) -> follow(new LogRecord(record), crc, answers, now))) {
+            if (!follow(block, answers, now)) {
                 // An acknowledgment of this push or a later one would stand for the record that was not taken.
                 newSession();
                 return;
@@ -149,9 +153,31 @@ final class Upstream {
                 && unsynced.getFirst().walEnd() <= local.wal().synced();
     }
 
+    private boolean follow(Block block, List<Item> answers, long nowMillis) {
+        List<Arrived> records = new ArrayList<>();
+        if (!block.forEach((bytes, crc) -> {
+            LogRecord record = new LogRecord(bytes);
+            return records.add(new Arrived(record, crc, partitions.find(record.partition())));
+        })) {
+            return false;
+        }
+        long sum = 0;
+        for (Arrived arrived : records) {
+            sum += arrived.partition() == null ? 0 : arrived.partition().replica.prefetchHeads();
+        }
+        Prefetch.keep(sum);
+        for (Arrived arrived : records) {
+            if (!follow(arrived, answers, nowMillis)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Takes a record of a block, which is always of its leader's own epoch. */
-    private boolean follow(LogRecord record, int crc, List<Item> answers, long nowMillis) {
-        Partition partition = partitions.find(record.partition());
+    private boolean follow(Arrived arrived, List<Item> answers, long nowMillis) {
+        LogRecord record = arrived.record();
+        Partition partition = arrived.partition();
         int epoch = Position.epoch(record.position());
         if (partition == null || !partition.follows(this, epoch)) {
             owesNotice = true;
@@ -163,7 +189,7 @@ final class Upstream {
             return take(new Item(partition.id(), epoch, new Item.Append(record)), answers, nowMillis);
         }
         partition.receivedMillis = nowMillis;
-        if (!replica.follow(record, crc)) {
+        if (!replica.follow(record, arrived.crc())) {
             return false;
         }
         if (replica.isDueToCommit()) {

@@ -207,6 +207,20 @@ public final class Replica {
         return snapshot(0);
     }
 
+    /** What a follower needs to take a record. See {@link io.tidewater.core.Prefetch}. */
+    public long prefetchHeads() {
+        return heads.prefetch() + share.bytes();
+    }
+
+    /** What a leader needs to append or commit one. */
+    public long prefetch() {
+        return prefetchHeads() + index.prefetch() + id.partition() + ledger.to().position() + shelves.count();
+    }
+
+    public long prefetchProducer(String name) {
+        return ledger.producers.prefetch(name);
+    }
+
     /** Writes the next record, as leader. */
     public boolean append(LogRecord.Kind kind, long position, LogRecord.Origin origin, MemorySegment batch) {
         LogRecord head = LogRecord.head(kind, id, last(), position, committed, origin);
