@@ -1,5 +1,6 @@
 package io.tidewater.core.wire;
 
+import io.tidewater.core.Prefetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -137,6 +138,7 @@ public final class Dispatcher<C> {
         private final AnswerCodecs codecs = new AnswerCodecs();
         private @Nullable C caller;
         private @Nullable Hello node;
+        private Object[] parts = {};
         private int openRequests;
         private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
@@ -205,6 +207,7 @@ public final class Dispatcher<C> {
                 } else {
                     Doorway.welcome(context.channel());
                     decoder.bound(buffers, buffers.watch(context.channel()));
+                    parts = ChannelParts.prefetchOnRead(context.channel(), admitted, codecs);
                 }
                 caller = admitted;
                 decoder.allowFullSize();
@@ -277,6 +280,7 @@ public final class Dispatcher<C> {
 
         private <R> void reply(
                 ChannelHandlerContext context, Method<?, R> method, int call, R value, @Nullable Throwable failure) {
+            Prefetch.objects(parts);
             ByteBuf frame;
             try {
                 frame = failure == null
