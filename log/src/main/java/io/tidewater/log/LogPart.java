@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.core.wire.Rounds;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
@@ -104,6 +105,10 @@ public final class LogPart implements AutoCloseable {
 
     public PartitionLogs logs() {
         return logs;
+    }
+
+    public Rounds rounds() {
+        return thread.rounds();
     }
 
     public HotTier hotTier() {

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.core.wire.Rounds;
 import io.tidewater.core.Prefetch;
 import java.util.Iterator;
 import java.util.List;
@@ -65,6 +66,7 @@ final class LogThread implements Executor {
     private volatile boolean stopped;
     private volatile boolean urgentWrite;
     private volatile long lingerNanos;
+    private volatile Rounds rounds = Rounds.NONE;
 
     // Owned by the event loop.
     private final Linger linger;
@@ -102,6 +104,10 @@ final class LogThread implements Executor {
     /** False while the log is being read back, which can take long, and once it has stopped. */
     boolean isRunning() {
         return replayed != null && !stopped;
+    }
+
+    Rounds rounds() {
+        return rounds;
     }
 
     long queuedBytes() {
@@ -209,6 +215,7 @@ final class LogThread implements Executor {
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
+            rounds = new Rounds(now + lingerNanos, lingerNanos);
             long waitingBytes = queuedBytes.get();
             runSome(node, writes, linger::noteWrite);
             linger.endRound();

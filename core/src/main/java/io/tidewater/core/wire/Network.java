@@ -1,5 +1,6 @@
 package io.tidewater.core.wire;
 
+import java.util.function.Supplier;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -86,6 +87,11 @@ public final class Network implements AutoCloseable {
     /** Under thousands of messages a second from many connections, its threads take those of a millisecond or two at a time. */
     public static Network paced(String name, int threads) {
         return new Network(name, threads, null, true);
+    }
+
+    /** Has a {@linkplain #paced paced} network read its sockets just before each of the log's rounds. */
+    public void keepStepWith(Supplier<Rounds> log) {
+        ((PacedLoops) loops).keepStepWith(log);
     }
 
     /** Reads {@code host:port}. It never blocks: a name is looked up by each connection to it. */

@@ -1,5 +1,8 @@
 package io.tidewater.core.wire;
 
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -10,9 +13,14 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Event loops that each obey a {@link Pacer}. */
 final class PacedLoops extends MultiThreadIoEventLoopGroup {
+    private volatile Supplier<Rounds> rounds = () -> Rounds.NONE;
 
     PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers) {
         super(threads, factory, handlers);
+    }
+
+    void keepStepWith(Supplier<Rounds> log) {
+        rounds = log;
     }
 
     @Override
@@ -20,16 +28,38 @@ final class PacedLoops extends MultiThreadIoEventLoopGroup {
         return new SingleThreadIoEventLoop(this, executor, handlers) {
             private final Pacer pacer = new Pacer(System.nanoTime());
 
+            /** The loop's thread, during a rest that a task ends. */
+            private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
+
+            @Override
+            public void execute(Runnable task) {
+                super.execute(task);
+                LockSupport.unpark(resting.get() == null ? null : resting.getAndSet(null));
+            }
+
             @Override
             protected int runIo() {
-                long restNanos = pacer.restNanos(System.nanoTime(), getNumOfRegisteredChannels());
-                if (restNanos > 0 && !hasTasks()) {
-                    LockSupport.parkNanos(restNanos);
+                if (!hasTasks()) {
+                    rest();
                 }
                 long startNanos = System.nanoTime();
                 int readySockets = super.runIo();
-                pacer.polled(startNanos, readySockets);
+                pacer.polled(startNanos, System.nanoTime(), readySockets);
                 return readySockets;
+            }
+
+            private void rest() {
+                long nowNanos = System.nanoTime();
+                long inStepNanos = pacer.restInStepNanos(nowNanos, getNumOfRegisteredChannels(), rounds.get());
+                if (inStepNanos == 0) {
+                    LockSupport.parkNanos(pacer.restNanos(nowNanos, getNumOfRegisteredChannels()));
+                    return;
+                }
+                resting.set(Thread.currentThread());
+                if (!hasTasks()) {
+                    LockSupport.parkNanos(inStepNanos);
+                }
+                resting.set(null);
             }
         };
     }

@@ -41,7 +41,7 @@ class PacerTest {
     private void poll(int times, long gapNanos, int readySockets) {
         for (int time = 0; time < times; time++) {
             nowNanos += gapNanos;
-            pacer.polled(nowNanos, readySockets);
+            pacer.polled(nowNanos, nowNanos, readySockets);
         }
     }
 }
