@@ -24,14 +24,22 @@ final class Linger {
 
     private static final int CROWD_SENDERS = 32;
     private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int SENDER_BITS = 2_048;
+    private static final int SENDER_BITS = 14;
+
+    /** Senders who write this seldom hardly notice a round of twice the length, so many of them get one. */
+    private static final long SELDOM_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+    /** Senders who write in nearly every round probably await each answer. Their rounds end with so many writes. */
+    private static final int ENOUGH_WRITES = 96;
 
     private final long minNanos;
     private final long maxNanos;
-    private final BitSet inRound = new BitSet(SENDER_BITS);
-    private final BitSet recent = new BitSet(SENDER_BITS);
+    private final BitSet inRound = new BitSet();
+    private final BitSet recent = new BitSet();
 
     private int writesThisTick;
+    private long recentWrites;
+    private long longestNanos = Long.MAX_VALUE;
     private boolean largeCluster;
     private boolean crowded;
     private long countedNanos;
@@ -47,7 +55,7 @@ final class Linger {
     }
 
     void noteWrite(int senderHash) {
-        inRound.set(senderHash & (SENDER_BITS - 1));
+        inRound.set((senderHash * 0x9E3779B1) >>> (Integer.SIZE - SENDER_BITS));
     }
 
     void endRound() {
@@ -58,14 +66,25 @@ final class Linger {
 
     /** Returns the nanoseconds to linger until the next tick. */
     long tick(long nowNanos) {
+        recentWrites += writesThisTick;
         if (nowNanos - countedNanos >= CROWD_NANOS) {
+            judgeSenders(nowNanos - countedNanos);
             countedNanos = nowNanos;
-            crowded = largeCluster && recent.cardinality() >= CROWD_SENDERS;
-            recent.clear();
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long nanos = crowded ? 2 * maxNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+        long nanos = crowded ? 2 * maxNanos : Math.min(longestNanos, maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
+    }
+
+    private void judgeSenders(long elapsedNanos) {
+        int senders = recent.cardinality();
+        long writeGapNanos = elapsedNanos / Math.max(1, recentWrites);
+        long senderGapNanos = senders * writeGapNanos;
+        crowded = (largeCluster && senders >= CROWD_SENDERS)
+                || (senderGapNanos >= SELDOM_NANOS && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK);
+        longestNanos = Math.max(senderGapNanos / 3, ENOUGH_WRITES * writeGapNanos);
+        recent.clear();
+        recentWrites = 0;
     }
 }
