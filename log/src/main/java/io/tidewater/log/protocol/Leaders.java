@@ -15,6 +15,9 @@ import java.util.TreeMap;
 
 /** The leader's side of a node: its links, and those of its leaderships that have work in hand. Idle ones cost nothing. */
 final class Leaders {
+    /** In place of a location, for work that one node's sync may bring on. */
+    static final long ANY_SYNC = -1;
+
     private final Local local;
     private final Partitions partitions;
     private final Map<String, ReplicaLink> links = new TreeMap<>();
@@ -22,6 +25,7 @@ final class Leaders {
     private final Set<Table> progressed = new LinkedHashSet<>();
     private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
     private long seenSynced;
+    private long awaitedLocation = Long.MAX_VALUE;
     private boolean heardAck;
     private long unreplicatedBytes;
     private int waiters;
@@ -64,6 +68,12 @@ final class Leaders {
     }
 
     void markBusy(Leadership leadership) {
+        markBusy(leadership, ANY_SYNC);
+    }
+
+    /** It has nothing new to do until two replicas have synced beyond this location in the WAL. */
+    void markBusy(Leadership leadership, long location) {
+        awaitedLocation = Math.min(awaitedLocation, location);
         if (!leadership.listedBusy) {
             leadership.listedBusy = true;
             busy.addLast(leadership);
@@ -117,7 +127,9 @@ final class Leaders {
         if (heardAck || seenSynced != local.wal().synced()) {
             heardAck = false;
             seenSynced = local.wal().synced();
-            advanceBusy();
+            if (syncedByTwo() > awaitedLocation) {
+                advanceBusy();
+            }
         }
         if (!activations.isEmpty()) {
             local.world().activate(new LinkedHashMap<>(activations));
@@ -125,6 +137,17 @@ final class Leaders {
         }
         progressed.forEach(table -> local.world().progressed(table.id));
         progressed.clear();
+    }
+
+    /** No record from this location on is synced on two nodes. */
+    private long syncedByTwo() {
+        long first = local.wal().synced();
+        long second = 0;
+        for (ReplicaLink link : links.values()) {
+            second = Math.max(second, Math.min(first, link.live.syncedBelow()));
+            first = Math.max(first, link.live.syncedBelow());
+        }
+        return second;
     }
 
     private void prefetchBusy(int count) {
@@ -147,6 +170,7 @@ final class Leaders {
     private void advanceBusy() {
         long now = local.now();
         unreplicatedBytes = 0;
+        awaitedLocation = Long.MAX_VALUE;
         for (int visited = 0, count = busy.size(); visited < count; visited++) {
             if (visited % Prefetch.GROUP == 0) {
                 prefetchBusy(Math.min(Prefetch.GROUP, count - visited));
@@ -160,6 +184,7 @@ final class Leaders {
                 continue;
             }
             busy.addLast(leadership);
+            awaitedLocation = Math.min(awaitedLocation, leadership.awaitedLocation());
             if (leadership.isServing() && leadership.hasQuorum(now)) {
                 unreplicatedBytes += leadership.partition.replica.uncommittedBytes();
             }

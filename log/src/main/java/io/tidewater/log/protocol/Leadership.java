@@ -133,6 +133,12 @@ final class Leadership {
                         || durable.awaitsSync());
     }
 
+    /** For one that is busy. See {@link Leaders#markBusy(Leadership, long)}. */
+    long awaitedLocation() {
+        boolean awaitsOnlyQuorum = quorum > 1 && isServing() && partition.counts() && !durable.lags() && hasUnreplicated();
+        return awaitsOnlyQuorum ? replica.location(replica.committedNumber() + 1) : Leaders.ANY_SYNC;
+    }
+
     /** What an append or a commit uses. See {@link io.tidewater.core.Prefetch}. */
     long prefetch() {
         Waiter<?> oldest = waiters.peek();
@@ -201,7 +207,7 @@ final class Leadership {
         // Indexing the record can append a page of the index after it.
         long end = local.wal().end();
         long number = replica.lastNumber();
-        long location = replica.lastLocation();
+        long location = replica.location(number);
         if (feeds.size() + 1 == Partition.VOUCHING_REPLICAS) {
             uncommitted.appended(number, local.now());
             lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
@@ -210,7 +216,7 @@ final class Leadership {
         for (int at = 0; at < feeds.size(); at++) {
             feeds.get(at).onAppended(number, location, end);
         }
-        leaders.markBusy(this);
+        leaders.markBusy(this, quorum > 1 ? location : Leaders.ANY_SYNC);
         if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {
             rolloverRequested = true;
             local.world().requestEpochs(Map.of(replica.id(), epoch));

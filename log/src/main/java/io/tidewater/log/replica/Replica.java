@@ -133,9 +133,9 @@ public final class Replica {
         return records().lastBeforeLocation(location);
     }
 
-    /** Where the last record lies in the shared log. */
-    public long lastLocation() {
-        return index.location(lastNumber());
+    /** Where a record lies in the shared log. */
+    public long location(long number) {
+        return records().location(number);
     }
 
     public long uncommittedBytes() {
