@@ -39,13 +39,4 @@ public final class Prefetch {
         }
         return sum;
     }
-
-    /** Reads each object's header, so it works for those of libraries too. */
-    public static void objects(Object[] objects) {
-        long sum = 0;
-        for (Object object : objects) {
-            sum = 2 * sum + (object instanceof String ? 1 : 0);
-        }
-        keep(sum);
-    }
 }

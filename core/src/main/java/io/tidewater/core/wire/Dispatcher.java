@@ -1,6 +1,5 @@
 package io.tidewater.core.wire;
 
-import io.tidewater.core.Prefetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -114,12 +113,13 @@ public final class Dispatcher<C> {
     /** Sets up an accepted connection. If it is a client's, it is bounded by these buffers. */
     public void attach(Channel channel, ClientBuffers buffers) {
         FrameReader decoder = new FrameReader(Frames.MAX_HELLO_BYTES);
+        Receipts receipts = new Receipts();
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(256, true),
-                        new Receipts(),
+receipts,
                         decoder,
-                        new Requests(decoder, buffers));
+                        new Requests(receipts, decoder, buffers));
     }
 
     private Route<?, ?, C> route(int methodId) {
@@ -133,16 +133,18 @@ public final class Dispatcher<C> {
     }
 
     private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Receipts receipts;
         private final FrameReader decoder;
         private final ClientBuffers buffers;
         private final AnswerCodecs codecs = new AnswerCodecs();
         private @Nullable C caller;
         private @Nullable Hello node;
-        private Object[] parts = {};
+        private @Nullable DirectWrites direct;
         private int openRequests;
         private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
-        Requests(FrameReader decoder, ClientBuffers buffers) {
+        Requests(Receipts receipts, FrameReader decoder, ClientBuffers buffers) {
+            this.receipts = receipts;
             this.buffers = buffers;
             this.decoder = decoder;
         }
@@ -207,7 +209,7 @@ public final class Dispatcher<C> {
                 } else {
                     Doorway.welcome(context.channel());
                     decoder.bound(buffers, buffers.watch(context.channel()));
-                    parts = ChannelParts.prefetchOnRead(context.channel(), admitted, codecs);
+                    direct = DirectWrites.to(context.channel());
                 }
                 caller = admitted;
                 decoder.allowFullSize();
@@ -280,7 +282,6 @@ public final class Dispatcher<C> {
 
         private <R> void reply(
                 ChannelHandlerContext context, Method<?, R> method, int call, R value, @Nullable Throwable failure) {
-            Prefetch.objects(parts);
             ByteBuf frame;
             try {
                 frame = failure == null
@@ -290,7 +291,13 @@ public final class Dispatcher<C> {
                 codecs.startAfresh(method);
                 frame = failure(context, method.id(), call, describe(e));
             }
-            context.writeAndFlush(frame, context.voidPromise());
+            // Several answers for one connection are better sent together.
+            if (openRequests == 1 && direct != null && direct.send(frame)) {
+                frame.release();
+                receipts.answered();
+            } else {
+                context.writeAndFlush(frame, context.voidPromise());
+            }
             if (openRequests-- == MAX_OPEN_REQUESTS) {
                 paceReading(context);
             }

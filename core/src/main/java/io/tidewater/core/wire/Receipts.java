@@ -16,10 +16,14 @@ final class Receipts extends ChannelDuplexHandler {
     private boolean owed;
     private long owedSinceNanos;
 
-    @Override
-    public void write(ChannelHandlerContext context, Object frame, ChannelPromise promise) {
+    void answered() {
         welcomed = true;
         owed = false;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object frame, ChannelPromise promise) {
+        answered();
         context.write(frame, promise);
     }
 
