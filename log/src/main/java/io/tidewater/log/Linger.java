@@ -73,7 +73,9 @@ final class Linger {
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long nanos = crowded ? 2 * maxNanos : Math.min(longestNanos, maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
+        long nanos = crowded
+                ? 2 * maxNanos
+                : Math.min(longestNanos, maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
     }
 

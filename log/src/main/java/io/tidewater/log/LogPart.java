@@ -1,10 +1,10 @@
 package io.tidewater.log;
 
-import io.tidewater.core.wire.Rounds;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.core.wire.Rounds;
 import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.wal.FileDisk;

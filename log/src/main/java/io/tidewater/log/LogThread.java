@@ -1,14 +1,14 @@
 package io.tidewater.log;
 
-import io.tidewater.core.wire.Rounds;
-import io.tidewater.core.Prefetch;
-import java.util.Iterator;
-import java.util.List;
-import java.util.ArrayList;
-import io.tidewater.core.protocol.WriteRequest;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.Prefetch;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.wire.Rounds;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -47,7 +47,12 @@ final class LogThread implements Executor {
     private static final int TASK_BYTES = 256;
 
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
-    private record Task(Runnable work, Runnable reject, long bytes, int senderHash, @Nullable WriteRequest write) {}
+    private record Task(
+            Runnable work,
+            Runnable reject,
+            long bytes,
+            int senderHash,
+            @Nullable WriteRequest write) {}
 
     private final EventExecutor loop;
 

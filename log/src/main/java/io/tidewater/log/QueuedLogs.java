@@ -79,7 +79,8 @@ final class QueuedLogs implements PartitionLogs {
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
-                request.producer().hashCode() + request.partition(), request);
+                request.producer().hashCode() + request.partition(),
+                request);
         return call.answer();
     }
 
@@ -110,7 +111,8 @@ final class QueuedLogs implements PartitionLogs {
                 () -> question.accept(request, call),
                 () -> call.refuse(stopped()),
                 0,
-                request.producer().hashCode(), null);
+                request.producer().hashCode(),
+                null);
         return call.answer();
     }
 

@@ -1,8 +1,8 @@
 package io.tidewater.core.wire;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One connection's codecs for answers, by method. Its event loop owns it. See {@link Codec#forAnswers}. */
 final class AnswerCodecs {

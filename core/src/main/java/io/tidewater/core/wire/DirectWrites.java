@@ -29,7 +29,10 @@ record DirectWrites(Socket socket, Channel.Unsafe channel) {
     boolean send(ByteBuf frame) {
         // Netty drops this buffer before it closes the socket, so the descriptor cannot be another connection's by now.
         ChannelOutboundBuffer earlier = channel.outboundBuffer();
-        if (earlier == null || earlier.totalPendingWriteBytes() > 0 || frame.readableBytes() > MAX_BYTES || !frame.hasMemoryAddress()) {
+        if (earlier == null
+                || earlier.totalPendingWriteBytes() > 0
+                || frame.readableBytes() > MAX_BYTES
+                || !frame.hasMemoryAddress()) {
             return false;
         }
         try {

@@ -117,7 +117,7 @@ public final class Dispatcher<C> {
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(256, true),
-receipts,
+                        receipts,
                         decoder,
                         new Requests(receipts, decoder, buffers));
     }

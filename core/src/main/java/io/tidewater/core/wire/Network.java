@@ -1,6 +1,5 @@
 package io.tidewater.core.wire;
 
-import java.util.function.Supplier;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The threads that run sockets: on epoll where there is one, and on Java's selectors elsewhere. */

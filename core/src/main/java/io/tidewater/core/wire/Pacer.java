@@ -71,7 +71,8 @@ final class Pacer {
     /** A poll found so many sockets ready, and has read them. */
     void polled(long startNanos, long endNanos, int readySockets) {
         // It settles near the longer of a round's two polls.
-        pollNanos += (Math.min(endNanos - startNanos, WINDOW_NANOS / 4) - pollNanos) / (endNanos - startNanos > pollNanos ? 4 : 32);
+        pollNanos += (Math.min(endNanos - startNanos, WINDOW_NANOS / 4) - pollNanos)
+                / (endNanos - startNanos > pollNanos ? 4 : 32);
         polledNanos = startNanos;
         events += readySockets;
         long elapsedNanos = startNanos - windowNanos;

@@ -1,11 +1,11 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.core.Prefetch;
-import java.util.Iterator;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Prefetch;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

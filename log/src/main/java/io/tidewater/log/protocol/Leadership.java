@@ -135,7 +135,8 @@ final class Leadership {
 
     /** For one that is busy. See {@link Leaders#markBusy(Leadership, long)}. */
     long awaitedLocation() {
-        boolean awaitsOnlyQuorum = quorum > 1 && isServing() && partition.counts() && !durable.lags() && hasUnreplicated();
+        boolean awaitsOnlyQuorum =
+                quorum > 1 && isServing() && partition.counts() && !durable.lags() && hasUnreplicated();
         return awaitsOnlyQuorum ? replica.location(replica.committedNumber() + 1) : Leaders.ANY_SYNC;
     }
 

@@ -1,10 +1,10 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.core.Prefetch;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Prefetch;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
@@ -192,7 +192,8 @@ public final class LogNode {
             sum += request.batch().sizeBytes() + request.producer().length();
         }
         for (int at = 0; at < led.length; at++) {
-            Partition partition = partitions.find(requests.get(at).tableId(), requests.get(at).partition());
+            Partition partition =
+                    partitions.find(requests.get(at).tableId(), requests.get(at).partition());
             led[at] = partition == null ? null : partition.leadership;
             sum += partition == null ? 0 : partition.replica.committedNumber();
         }
@@ -201,7 +202,9 @@ public final class LogNode {
         }
         for (int at = 0; at < led.length; at++) {
             Leadership leadership = led[at];
-            sum += leadership == null ? 0 : leadership.prefetchWriter(requests.get(at).producer());
+            sum += leadership == null
+                    ? 0
+                    : leadership.prefetchWriter(requests.get(at).producer());
         }
         for (WriteRequest request : requests) {
             sum += Prefetch.startOf(request.batch().bytes());

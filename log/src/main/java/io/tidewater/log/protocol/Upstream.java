@@ -1,8 +1,7 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.core.Prefetch;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Position;
+import io.tidewater.core.Prefetch;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.replica.ShelfCopy;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The follower's end of the stream from one run of another node, for all the partitions that that node leads. */
 final class Upstream {
@@ -22,7 +22,8 @@ final class Upstream {
     /** The answers to one push, held back until the log is synced to {@code walEnd}. */
     private record Unsynced(long walEnd, long from, long through, List<Item> answers) {}
 
-    private record Arrived(LogRecord record, int crc, @Nullable Partition partition) {}
+    private record Arrived(
+            LogRecord record, int crc, @Nullable Partition partition) {}
 
     private final Local local;
     private final Partitions partitions;

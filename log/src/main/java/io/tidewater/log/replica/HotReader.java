@@ -1,8 +1,8 @@
 package io.tidewater.log.replica;
 
-import io.tidewater.core.Prefetch;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Prefetch;
 import io.tidewater.log.replica.PinnedRows.Pinned;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.HotRows;
@@ -95,7 +95,8 @@ public final class HotReader {
 
     private record Wanted(Taken taken, long after, long through) {}
 
-    private static void prefetchIndexes(AtomicReferenceArray<@Nullable Replica> replicas, PositionRanges wanted, int first) {
+    private static void prefetchIndexes(
+            AtomicReferenceArray<@Nullable Replica> replicas, PositionRanges wanted, int first) {
         long sum = 0;
         for (int range = first; range < Math.min(wanted.size(), first + Prefetch.GROUP); range++) {
             int partition = wanted.partition(range);
@@ -181,7 +182,8 @@ public final class HotReader {
         taken.removeIf(part -> part.records().isEmpty());
         taken.sort(Comparator.comparingInt(Taken::partition));
         List<PartitionState> deltas = new ArrayList<>();
-        ReadAhead ahead = new ReadAhead(taken.stream().flatMap(part -> part.records().stream()).toList());
+        ReadAhead ahead = new ReadAhead(
+                taken.stream().flatMap(part -> part.records().stream()).toList());
         for (Taken part : taken) {
             Ledger delta = Ledger.startingAt(part.partition(), part.from());
             for (Pinned record : part.records()) {

@@ -91,7 +91,8 @@ final class IndexPage {
         if (seenPositions == null || seenLocations == null || seenSizes == null) {
             return 0;
         }
-        int last = Math.min(Math.min(count, seenSizes.length), Math.min(seenPositions.length, seenLocations.length)) - 1;
+        int last =
+                Math.min(Math.min(count, seenSizes.length), Math.min(seenPositions.length, seenLocations.length)) - 1;
         return last < 0 ? 0 : seenPositions[last] + seenLocations[last] + seenSizes[last];
     }
 

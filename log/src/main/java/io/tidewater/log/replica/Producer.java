@@ -94,7 +94,11 @@ public final class Producer {
     /** What {@link #wrote} uses. */
     public long prefetch() {
         int slot = 3 * (count == REMEMBERED_BATCHES ? oldest : count - 1);
-        return count == 0 ? 0 : batches[slot] + batches[slot + 2] + (tenures.isEmpty() ? 0 : tenures.getLast().generation());
+        return count == 0
+                ? 0
+                : batches[slot]
+                        + batches[slot + 2]
+                        + (tenures.isEmpty() ? 0 : tenures.getLast().generation());
     }
 
     public void wrote(LogRecord.Origin origin, long incarnation, long position, long rows) {

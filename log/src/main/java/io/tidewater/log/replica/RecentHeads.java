@@ -55,7 +55,9 @@ final class RecentHeads {
     long prefetch() {
         int at = isEmpty() || unindexed == 0 ? 0 : end;
         int last = bytes.length - 1;
-        return last < 0 ? 0 : bytes[Math.min(at, last)] + bytes[Math.min(at + 48, last)] + bytes[Math.min(at + 100, last)];
+        return last < 0
+                ? 0
+                : bytes[Math.min(at, last)] + bytes[Math.min(at + 48, last)] + bytes[Math.min(at + 100, last)];
     }
 
     boolean isFollowedBy(LogRecord record) {

@@ -25,6 +25,12 @@ public final class Trimmer {
     /** Minutes of a node's log in a large cluster. A busy node's whole need would be several times its log, and the pages cached for it. */
     private static final int MAX_WANTED_ALLOWANCES = 3;
 
+    /**
+     * A node that cannot keep all the wanted rows keeps none for so long, since a view would have to read files anyway. A disk
+     * with a write cache is much faster under a short ring of files. See journal/burst-tails.md.
+     */
+    private static final int ALLOWANCES_BETWEEN_TRIES = 64;
+
     private final Wal wal;
     private final Backlog backlog;
     private final long budgetBytes;
@@ -42,6 +48,7 @@ public final class Trimmer {
     private int searchedSegment;
 
     private boolean foundWantedRows;
+    private long keepAgainAtBytes;
 
     /** The segments up to this one are freed whatever that costs, since they may hold erased rows. */
     private int forcedThrough;
@@ -96,11 +103,16 @@ public final class Trimmer {
 
     /** Only while the whole log is within half of its budget, so this never brings a refusal nearer. */
     private boolean isWanted(int segment, Collection<Replica> replicas) {
-        return !wanted.isEmpty()
+        boolean isWanted = !wanted.isEmpty()
+                && backlog.addedBytes() >= keepAgainAtBytes
                 && wal.hasSlack()
                 && wal.sizeBytes() < budgetBytes / 2
-                && unneededBytes() < MAX_WANTED_ALLOWANCES * allowanceBytes()
                 && hasWantedRows(segment, replicas);
+        if (isWanted && unneededBytes() >= MAX_WANTED_ALLOWANCES * allowanceBytes()) {
+            keepAgainAtBytes = backlog.addedBytes() + ALLOWANCES_BETWEEN_TRIES * allowanceBytes();
+            return false;
+        }
+        return isWanted;
     }
 
     private boolean hasWantedRows(int segment, Collection<Replica> replicas) {
@@ -129,7 +141,7 @@ public final class Trimmer {
             if (replica.holdsUp(segment)) {
                 stragglers.add(replica);
                 movedBytes += replica.backlogBytes();
-                if (segment > forcedThrough && unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
+                if (segment > forcedThrough && unneededBytes() < allowanceBytes() + segmentBytes + gain * movedBytes) {
                     return false;
                 }
             }
