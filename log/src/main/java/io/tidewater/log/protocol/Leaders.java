@@ -161,9 +161,6 @@ final class Leaders {
         for (Leadership leadership : group) {
             sum += leadership.prefetch();
         }
-        for (Leadership leadership : group) {
-            sum += leadership.prefetchLastProducer();
-        }
         Prefetch.keep(sum);
     }
 

@@ -83,7 +83,6 @@ final class Leadership {
     private final DurableSpread durable;
 
     private Phase phase = Phase.STARTING;
-    private String lastProducer = "";
     private long retiredMillis;
     private long clearedTicket;
     private boolean activationReported;
@@ -161,11 +160,6 @@ final class Leadership {
         return writer == null ? 0 : writer.producer.prefetch() + writer.usage.prefetch();
     }
 
-    /** With many partitions, a commit is mostly of the last record alone. */
-    long prefetchLastProducer() {
-        return replica.prefetchProducer(lastProducer);
-    }
-
     /** The empty name stands for all who write without one. */
     Writer writer(String name) {
         Writer known = writers.get(name);
@@ -213,7 +207,6 @@ final class Leadership {
             uncommitted.appended(number, local.now());
             lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         }
-        lastProducer = origin.producer();
         for (int at = 0; at < feeds.size(); at++) {
             feeds.get(at).onAppended(number, location, end);
         }
@@ -290,7 +283,7 @@ final class Leadership {
             return;
         }
         if (syncedByQuorum > replica.committedNumber()) {
-            replica.commit(syncedByQuorum);
+            replica.commitLazily(syncedByQuorum);
             leaders.progressed(partition.table);
         }
         uncommitted.committed(replica.committedNumber());

@@ -37,11 +37,6 @@ final class Producers {
         return changes.size();
     }
 
-    long prefetch(String name) {
-        Producer producer = changes.get(name);
-        return producer == null ? 0 : producer.prefetch();
-    }
-
     Producer toChange(String name) {
         Producer producer = changes.get(name);
         if (producer == null) {

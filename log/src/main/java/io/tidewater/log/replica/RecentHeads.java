@@ -51,9 +51,9 @@ final class RecentHeads {
         return first == end;
     }
 
-    /** Where the next head will go, or a leader's only one lies. */
+    /** Where the next head will go. */
     long prefetch() {
-        int at = isEmpty() || unindexed == 0 ? 0 : end;
+        int at = isEmpty() ? 0 : end;
         int last = bytes.length - 1;
         return last < 0
                 ? 0

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   a recent window    to be sealed     may yet be replaced
  * </pre>
  *
- * The ledger is at {@code committed}, so replacing records never has to undo it. Only while a snapshot from another node
+ * The ledger is at {@code committed} whenever it is read, so replacing records never has to undo it. Only while a snapshot from another node
  * is being filled in is the ledger further on, and such a log is {@linkplain #isWhole not whole}.
  *
  * <p>The log's thread alone changes a replica, under its lock, which {@link HotReader} takes to read. Methods that append
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * which first indexes the rest.
  */
 public final class Replica {
-    /** With thousands of partitions an index or ledger is never in the cache, so a follower adds several records at a time. */
-    private static final int FOLLOWER_COMMIT_RECORDS = 16;
+    /** With thousands of partitions an index or ledger is never in the cache, so it is given several records at a time. */
+    private static final int RECORDS_AT_ONCE = 16;
 
     private final PartitionId id;
     private final Wal wal;
@@ -46,6 +46,10 @@ public final class Replica {
     private Shelves shelves;
     private Consumer<String> shelved = _ -> {};
     private boolean hasLog;
+
+    /** The ledger has been shown the records through this one, which is from {@link #durable} to {@link #committed}. */
+    private long applied;
+
     private long heardCommitted;
     private long uncommittedBytes;
 
@@ -149,20 +153,22 @@ public final class Replica {
 
     /** Whether a position of an epoch that a committed start record has closed is in the log. */
     public boolean survived(long position) {
+        applyCommitted();
         return ledger.survived(position);
     }
 
     /** See {@link Token#lastRows}. All logs that have a start record agree on what precedes it, committed or not. */
     public long lastRowBefore(long start) {
-        long applied = ledger.to().position();
-        boolean isHeld = start > applied
+        applyCommitted();
+        long inLedger = ledger.to().position();
+        boolean isHeld = start > inLedger
                 ? index.position(records().lastThroughPosition(start)) == start
-                : Position.proves(applied, start) || ledger.survived(start);
+                : Position.proves(inLedger, start) || ledger.survived(start);
         if (!hasLog || !isHeld) {
             return Token.UNKNOWN;
         }
         long position = start;
-        while (position > applied && Position.isStart(position)) {
+        while (position > inLedger && Position.isStart(position)) {
             position = index.position(index.lastThroughPosition(position - 1));
         }
         return Position.isStart(position) ? ledger.lastRowBefore(position) : position;
@@ -170,6 +176,7 @@ public final class Replica {
 
     /** A producer's committed state. */
     public Producer copyOfProducer(String name) {
+        applyCommitted();
         return ledger.producers.copyOf(name);
     }
 
@@ -199,6 +206,7 @@ public final class Replica {
 
     /** For another node: the shelf that follows the one it was sent last, or 0. Once there is none it needs the snapshot. */
     public @Nullable ShelfCopy shelfAfter(long location) {
+        applyCommitted();
         return shelves.after(location);
     }
 
@@ -207,18 +215,14 @@ public final class Replica {
         return snapshot(0);
     }
 
-    /** What a follower needs to take a record. See {@link io.tidewater.core.Prefetch}. */
+    /** What it takes to add a record. See {@link io.tidewater.core.Prefetch}. */
     public long prefetchHeads() {
         return heads.prefetch() + share.bytes();
     }
 
-    /** What a leader needs to append or commit one. */
+    /** What it takes to index or commit one. */
     public long prefetch() {
-        return prefetchHeads() + index.prefetch() + id.partition() + ledger.to().position() + shelves.count();
-    }
-
-    public long prefetchProducer(String name) {
-        return ledger.producers.prefetch(name);
+        return heads.unindexed() + share.bytes() + index.prefetch();
     }
 
     /** Writes the next record, as leader. */
@@ -305,7 +309,7 @@ public final class Replica {
 
     /** Whether enough records have come from other nodes to be worth a visit to the index and the ledger. */
     public boolean isDueToCommit() {
-        return Math.max(heads.unindexed(), heardCommitted - committed) >= FOLLOWER_COMMIT_RECORDS;
+        return Math.max(heads.unindexed(), heardCommitted - committed) >= RECORDS_AT_ONCE;
     }
 
     /** If that is due, indexes the records, and commits as far as they say that their leader had. */
@@ -316,24 +320,39 @@ public final class Replica {
     }
 
     public void commit(long through) {
+        commitLazily(through);
+        applyCommitted();
+    }
+
+    /** Shows the records to readers at once, but applies them to the ledger only several at a time, or when that is next read. */
+    public void commitLazily(long through) {
         if (through <= committed) {
             return;
         }
         uncommittedBytes -= records().sizeBytes(committed, through);
         wal.flushThrough(index.location(through), index.sizeBytes(through));
-        for (long number = committed + 1; number <= through; number++) {
-            LogRecord head = heads.poll(number);
-            LogRecord record = head == null || head.kind() == LogRecord.Kind.TENURES ? read(number) : head;
-            if (number > ledger.to().recordNumber()) {
+        synchronized (this) {
+            committed = through;
+        }
+        publish();
+        if (committed - applied >= RECORDS_AT_ONCE) {
+            applyCommitted();
+        }
+    }
+
+    private void applyCommitted() {
+        if (applied == committed) {
+            return;
+        }
+        while (applied < committed) {
+            LogRecord head = heads.poll(++applied);
+            LogRecord record = head == null || head.kind() == LogRecord.Kind.TENURES ? read(applied) : head;
+            if (applied > ledger.to().recordNumber()) {
                 ledger.apply(record, wal.incarnation());
             }
         }
         heads.shrink();
-        synchronized (this) {
-            committed = through;
-        }
         keepBudget();
-        publish();
     }
 
     /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
@@ -488,6 +507,8 @@ public final class Replica {
         ledger = state;
         shelves = stored;
         hasLog = true;
+        applied = committed;
+        share.setProducers(producersOnHeap(), shelves);
         heardCommitted = 0;
         noted = durableNumber;
         moved = null;
@@ -528,6 +549,7 @@ public final class Replica {
     }
 
     private Snapshot snapshot(int movedRecords) {
+        applyCommitted();
         return new Snapshot(
                 id.tableId(),
                 index.mark(durable),
@@ -597,7 +619,6 @@ public final class Replica {
     }
 
     private void publish() {
-        share.setProducers(producersOnHeap(), shelves);
         committedPosition = index.position(committed);
         sealableBytes = share.bytes() - uncommittedBytes;
     }
