@@ -50,7 +50,7 @@ final class Pacer {
 
     /**
      * A rest until just before the next round, which any task ends, or 0 if the loop should go by {@link #restNanos}. It does so
-     * for a while if tasks wake it more often than that would, as they do when it also serves many reads.
+     * for a while if tasks wake it much more often than that would, as they do when it also serves many reads.
      */
     long restInStepNanos(long nowNanos, int connections, Rounds rounds) {
         if (!busy

@@ -50,6 +50,7 @@ public final class Replica {
     /** The ledger has been shown the records through this one, which is from {@link #durable} to {@link #committed}. */
     private long applied;
 
+    private boolean ledgerGrew;
     private long heardCommitted;
     private long uncommittedBytes;
 
@@ -320,26 +321,32 @@ public final class Replica {
     }
 
     public void commit(long through) {
-        commitLazily(through);
-        applyCommitted();
+        commit(through, 1);
     }
 
     /** Shows the records to readers at once, but applies them to the ledger only several at a time, or when that is next read. */
     public void commitLazily(long through) {
-        if (through <= committed) {
-            return;
-        }
+        commit(through, RECORDS_AT_ONCE);
+    }
+
+    private void commit(long through, int recordsWorthApplying) {
+        if (through > committed) {
         uncommittedBytes -= records().sizeBytes(committed, through);
         wal.flushThrough(index.location(through), index.sizeBytes(through));
         synchronized (this) {
             committed = through;
         }
         publish();
-        if (committed - applied >= RECORDS_AT_ONCE) {
+        }
+        if (committed - applied >= recordsWorthApplying) {
             applyCommitted();
+        }
+        if (ledgerGrew) {
+            keepBudget();
         }
     }
 
+    /** It never shelves, since that would take from a leader the producer that it is working on. */
     private void applyCommitted() {
         if (applied == committed) {
             return;
@@ -352,7 +359,8 @@ public final class Replica {
             }
         }
         heads.shrink();
-        keepBudget();
+        share.setProducers(producersOnHeap(), shelves);
+        ledgerGrew = true;
     }
 
     /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
@@ -524,6 +532,7 @@ public final class Replica {
     }
 
     private void keepBudget() {
+        ledgerGrew = false;
         share.setProducers(producersOnHeap(), shelves);
         boolean room = true;
         while (room && budget.isExceeded(producersOnHeap())) {
