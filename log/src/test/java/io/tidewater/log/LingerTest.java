@@ -7,7 +7,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LingerTest {
     @ParameterizedTest(name = "{0} nodes, {1} senders, {2} writes a tick")
-    @CsvSource({"3, 150, 14, 0", "3, 330, 250, 4", "3, 3000, 300, 8", "3, 3000, 120, 2", "3, 300, 960, 2", "300, 150, 14, 8", "300, 4, 14, 0"})
+    @CsvSource({
+        "3, 150, 14, 0",
+        "3, 330, 250, 4",
+        "3, 3000, 300, 8",
+        "3, 3000, 120, 2",
+        "3, 300, 960, 2",
+        "300, 150, 14, 8",
+        "300, 4, 14, 0"
+    })
     void writesGatherWhenTheyAreManyOrComeFromACrowdInALargeCluster(
             int nodes, int senders, int writesPerTick, long millis) {
         Linger linger = new Linger(0, 4_000, 0);

@@ -28,7 +28,7 @@ final class PacedLoops extends MultiThreadIoEventLoopGroup {
         return new SingleThreadIoEventLoop(this, executor, handlers) {
             private final Pacer pacer = new Pacer(System.nanoTime());
 
-            /** The loop's thread, during a rest that a task ends. */
+            // The loop's thread, during a rest that a task ends.
             private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
 
             @Override

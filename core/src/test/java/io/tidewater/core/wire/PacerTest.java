@@ -45,8 +45,10 @@ class PacerTest {
         poll(1, pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds), 30);
 
         assertThat(nowNanos).isEqualTo(rounds.nextNanos() - Pacer.WAKE_NANOS);
-        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds)).isEqualTo(8 * PERIOD_NANOS);
-        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, Rounds.NONE)).isZero();
+        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds))
+                .isEqualTo(8 * PERIOD_NANOS);
+        assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, Rounds.NONE))
+                .isZero();
     }
 
     @Test
@@ -58,7 +60,8 @@ class PacerTest {
             poll(1, PERIOD_NANOS / 10, 1);
         }
 
-        assertThat(pacer.restInStepNanos(nowNanos, Pacer.MIN_CONNECTIONS, rounds)).isZero();
+        assertThat(pacer.restInStepNanos(nowNanos, Pacer.MIN_CONNECTIONS, rounds))
+                .isZero();
     }
 
     private void poll(int times, long gapNanos, int readySockets) {

@@ -195,7 +195,9 @@ public final class LogNode {
             Partition partition =
                     partitions.find(requests.get(at).tableId(), requests.get(at).partition());
             led[at] = partition == null ? null : partition.leadership;
-            sum += partition == null ? 0 : partition.replica.prefetchHeads() + partition.id().partition();
+            sum += partition == null
+                    ? 0
+                    : partition.replica.prefetchHeads() + partition.id().partition();
         }
         for (Leadership leadership : led) {
             sum += leadership == null ? 0 : leadership.prefetch();

@@ -331,12 +331,12 @@ public final class Replica {
 
     private void commit(long through, int recordsWorthApplying) {
         if (through > committed) {
-        uncommittedBytes -= records().sizeBytes(committed, through);
-        wal.flushThrough(index.location(through), index.sizeBytes(through));
-        synchronized (this) {
-            committed = through;
-        }
-        publish();
+            uncommittedBytes -= records().sizeBytes(committed, through);
+            wal.flushThrough(index.location(through), index.sizeBytes(through));
+            synchronized (this) {
+                committed = through;
+            }
+            publish();
         }
         if (committed - applied >= recordsWorthApplying) {
             applyCommitted();
