@@ -25,6 +25,9 @@ final class Pacer {
     /** For a sleeping thread to start running. */
     static final long WAKE_NANOS = 250_000;
 
+    /** Queries wait for the poll too, however long the rounds are. */
+    static final long MAX_REST_NANOS = 6 * PERIOD_NANOS;
+
     private static final long OUT_OF_STEP_NANOS = 250 * PERIOD_NANOS;
 
     private long windowNanos;
@@ -65,7 +68,7 @@ final class Pacer {
         long pollAtNanos = rounds.nextNanos() - Math.min(WAKE_NANOS + pollNanos, rounds.periodNanos() / 2);
         // A poll that came a little early counts as this round's.
         long afterNanos = polledNanos + WAKE_NANOS;
-        return Math.max(0, afterNanos + Math.floorMod(pollAtNanos - afterNanos, rounds.periodNanos()) - nowNanos);
+        return Math.clamp(afterNanos + Math.floorMod(pollAtNanos - afterNanos, rounds.periodNanos()) - nowNanos, 0, MAX_REST_NANOS);
     }
 
     /** A poll found so many sockets ready, and has read them. */

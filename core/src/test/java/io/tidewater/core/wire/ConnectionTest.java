@@ -1,5 +1,8 @@
 package io.tidewater.core.wire;
 
+import java.io.DataInputStream;
+import java.util.concurrent.FutureTask;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +82,33 @@ class ConnectionTest {
 
         assertThat(answers.stream().map(answer -> answer.join().value())).containsExactlyElementsOf(sent);
         assertThat(heard).isEqualTo(sent);
+    }
+
+    /** Answers go straight to the socket until it is full, then through the pipeline, and then straight again. */
+    @Test
+    void aSlowReaderGetsEveryAnswerWholeAndInOrder() throws Exception {
+        int calls = 6_000;
+        Text text = new Text("x".repeat(3_001));
+        ByteBuf requests = Frames.encode(UnpooledByteBufAllocator.DEFAULT, Frames.REQUEST, 0, 0, Hello.METHOD.request(), Hello.ofClient("key"));
+        for (int call = 1; call <= calls; call++) {
+            ByteBuf frame = Frames.encode(ByteBufAllocator.DEFAULT, Frames.REQUEST, ECHO.id(), call, ECHO.request(), text);
+            requests.writeBytes(frame);
+            frame.release();
+        }
+        try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.setSoTimeout(30_000);
+            Thread.startVirtualThread(new FutureTask<>(() -> requests.readBytes(socket.getOutputStream(), requests.readableBytes())));
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            for (int call = 1; call <= calls; ) {
+                ByteBuf frame = Unpooled.wrappedBuffer(in.readNBytes(in.readInt()));
+                assertThat(frame.readInt()).isEqualTo(Frames.checksum(frame, 4, frame.readableBytes()));
+                int answered = frame.skipBytes(3).readInt();
+                if (answered != 0) {
+                    assertThat(answered).isEqualTo(call++);
+                    Thread.sleep(answered % 2_000 == 1 ? 300 : 0);
+                }
+            }
+        }
     }
 
     @Test

@@ -46,7 +46,7 @@ class PacerTest {
 
         assertThat(nowNanos).isEqualTo(rounds.nextNanos() - Pacer.WAKE_NANOS);
         assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, rounds))
-                .isEqualTo(8 * PERIOD_NANOS);
+                .isEqualTo(Pacer.MAX_REST_NANOS);
         assertThat(pacer.restInStepNanos(nowNanos, Pacer.CROWD_CONNECTIONS, Rounds.NONE))
                 .isZero();
     }
