@@ -88,9 +88,9 @@ class ConnectionTest {
     @Test
     void aSlowReaderGetsEveryAnswerWholeAndInOrder() throws Exception {
         int calls = 6_000;
-        Text text = new Text("x".repeat(3_001));
         ByteBuf requests = Frames.encode(UnpooledByteBufAllocator.DEFAULT, Frames.REQUEST, 0, 0, Hello.METHOD.request(), Hello.ofClient("key"));
         for (int call = 1; call <= calls; call++) {
+            Text text = new Text("x".repeat(call % 50 == 0 ? 5_000 : 3_001));
             ByteBuf frame = Frames.encode(ByteBufAllocator.DEFAULT, Frames.REQUEST, ECHO.id(), call, ECHO.request(), text);
             requests.writeBytes(frame);
             frame.release();
