@@ -68,7 +68,10 @@ final class Pacer {
         long pollAtNanos = rounds.nextNanos() - Math.min(WAKE_NANOS + pollNanos, rounds.periodNanos() / 2);
         // A poll that came a little early counts as this round's.
         long afterNanos = polledNanos + WAKE_NANOS;
-        return Math.clamp(afterNanos + Math.floorMod(pollAtNanos - afterNanos, rounds.periodNanos()) - nowNanos, 0, MAX_REST_NANOS);
+        return Math.clamp(
+                afterNanos + Math.floorMod(pollAtNanos - afterNanos, rounds.periodNanos()) - nowNanos,
+                0,
+                MAX_REST_NANOS);
     }
 
     /** A poll found so many sockets ready, and has read them. */

@@ -1,8 +1,5 @@
 package io.tidewater.core.wire;
 
-import java.io.DataInputStream;
-import java.util.concurrent.FutureTask;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +7,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,16 +88,19 @@ class ConnectionTest {
     @Test
     void aSlowReaderGetsEveryAnswerWholeAndInOrder() throws Exception {
         int calls = 6_000;
-        ByteBuf requests = Frames.encode(UnpooledByteBufAllocator.DEFAULT, Frames.REQUEST, 0, 0, Hello.METHOD.request(), Hello.ofClient("key"));
+        ByteBuf requests = Frames.encode(
+                UnpooledByteBufAllocator.DEFAULT, Frames.REQUEST, 0, 0, Hello.METHOD.request(), Hello.ofClient("key"));
         for (int call = 1; call <= calls; call++) {
             Text text = new Text("x".repeat(call % 50 == 0 ? 5_000 : 3_001));
-            ByteBuf frame = Frames.encode(ByteBufAllocator.DEFAULT, Frames.REQUEST, ECHO.id(), call, ECHO.request(), text);
+            ByteBuf frame =
+                    Frames.encode(ByteBufAllocator.DEFAULT, Frames.REQUEST, ECHO.id(), call, ECHO.request(), text);
             requests.writeBytes(frame);
             frame.release();
         }
         try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
             socket.setSoTimeout(30_000);
-            Thread.startVirtualThread(new FutureTask<>(() -> requests.readBytes(socket.getOutputStream(), requests.readableBytes())));
+            Thread.startVirtualThread(
+                    new FutureTask<>(() -> requests.readBytes(socket.getOutputStream(), requests.readableBytes())));
             DataInputStream in = new DataInputStream(socket.getInputStream());
             for (int call = 1; call <= calls; ) {
                 ByteBuf frame = Unpooled.wrappedBuffer(in.readNBytes(in.readInt()));
