@@ -157,6 +157,7 @@ public final class Node implements AutoCloseable {
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.publishTo(context.metrics()::gauge);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
+        inbound.keepStepWith(log::rounds);
         EnginePart engine = own(interposer.startEngine(context, objects.cache()));
         LakePart lake = own(LakePart.start(
                 context,
