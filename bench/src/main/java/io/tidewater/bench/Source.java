@@ -1,9 +1,13 @@
 package io.tidewater.bench;
 
+import io.tidewater.bench.rows.Repeater;
 import io.tidewater.bench.rows.RowStream;
 import io.tidewater.bench.rows.Rows;
 import io.tidewater.bench.workload.StreamSpec;
+import io.tidewater.bench.workload.TableSpec;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
@@ -18,6 +22,7 @@ final class Source {
     /** Several only where it must write to several partitions, since a producer ID has one. */
     private final List<Outlet> outlets;
 
+    private final Map<Integer, Repeater> repeatersByTurn = new HashMap<>();
     private final double rowsPerBatch;
     private final long periodNanos;
     private long dueNanos;
@@ -53,8 +58,13 @@ final class Source {
         return rows;
     }
 
+    /** For the outlet that {@link #nextOutlet} gave last. */
     void fill(Rows rows, int count, long nanos, RandomGenerator random) {
         rowStream.fill(rows, number, count, Timeline.toEpochMicros(nanos), random);
+        TableSpec.Repeats repeats = load.spec().repeats();
+        if (repeats != null) {
+            repeatersByTurn.computeIfAbsent(turn, _ -> new Repeater(repeats)).apply(rows, random);
+        }
     }
 
     Outlet nextOutlet() {

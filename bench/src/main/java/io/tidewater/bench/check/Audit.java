@@ -11,6 +11,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Totals over every row written to one table, which the table, its view and its index must match after the run. */
 public final class Audit {
@@ -34,6 +35,7 @@ public final class Audit {
         private final long[] groupTerms;
         private final Map<Integer, Total> words = new HashMap<>();
         private long sum;
+        private @Nullable Entry replaced;
 
         private Entry(int partition, int rows, int groupedRows) {
             this.partition = partition;
@@ -77,11 +79,16 @@ public final class Audit {
             }
         }
         entry.sum = sum;
+        Rows replaced = rows.replaced();
+        entry.replaced = replaced != null ? summarize(partition, replaced) : null;
         return entry;
     }
 
     /** A sign of -1 takes back what was added. */
     synchronized void add(Entry entry, int sign) {
+        if (entry.replaced != null) {
+            add(entry.replaced, -sign);
+        }
         partitionRows[entry.partition] += (long) sign * entry.rows;
         partitionSums[entry.partition] += sign * entry.sum;
         for (int row = 0; row < entry.groups.length; row++) {

@@ -14,6 +14,11 @@ final class Cells {
     private int size;
 
     void add(long subject, long bucket, long value) {
+        add(subject, bucket, value, 1);
+    }
+
+    /** A sign of -1 takes a row away. */
+    void add(long subject, long bucket, long value, int sign) {
         int cell = size - 1;
         int oldest = Math.max(0, size - LOOK_BACK);
         while (cell >= oldest && (subject(cell) != subject || bucket(cell) != bucket)) {
@@ -27,8 +32,8 @@ final class Cells {
             values[cell * WIDTH] = subject;
             values[cell * WIDTH + 1] = bucket;
         }
-        values[cell * WIDTH + 2]++;
-        values[cell * WIDTH + 3] += value;
+        values[cell * WIDTH + 2] += sign;
+        values[cell * WIDTH + 3] += sign * value;
     }
 
     int size() {

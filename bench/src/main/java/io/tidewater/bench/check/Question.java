@@ -133,33 +133,41 @@ public final class Question {
 
     Cells collect(Rows rows) {
         Cells cells = new Cells();
-        long oldestMicros = windowMicros == 0 ? Long.MIN_VALUE : rows.dueMicros() - windowMicros - SLACK_MICROS;
-        for (int row = 0; row < rows.count(); row++) {
-            if (rows.timeMicros(row) >= oldestMicros) {
-                collect(rows, row, cells);
-            }
+        collectAll(rows, cells, 1);
+        Rows replaced = rows.replaced();
+        if (replaced != null) {
+            collectAll(replaced, cells, -1);
         }
         return cells;
     }
 
-    private void collect(Rows rows, int row, Cells cells) {
+    private void collectAll(Rows rows, Cells cells, int sign) {
+        long oldestMicros = windowMicros == 0 ? Long.MIN_VALUE : rows.dueMicros() - windowMicros - SLACK_MICROS;
+        for (int row = 0; row < rows.count(); row++) {
+            if (rows.timeMicros(row) >= oldestMicros) {
+                collect(rows, row, cells, sign);
+            }
+        }
+    }
+
+    private void collect(Rows rows, int row, Cells cells, int sign) {
         long time = rows.timeMicros(row);
         switch (read.kind()) {
             case KEY, LOOKUP -> {
                 if (isSampled(rows.key(row))) {
-                    cells.add(rows.key(row), time / SECOND_MICROS, rows.measure(row) + time % TIME_MODULUS);
+                    cells.add(rows.key(row), time / SECOND_MICROS, rows.measure(row) + time % TIME_MODULUS, sign);
                 }
             }
             case VIEW, TOTALS -> {
                 if ((rows.group(row) - firstSampledGroup) % groupStride == 0) {
                     long bucket = read.kind() == Kind.VIEW ? time / MINUTE_MICROS : rows.key(row);
-                    cells.add(rows.group(row), bucket, rows.measure(row));
+                    cells.add(rows.group(row), bucket, rows.measure(row), sign);
                 }
             }
-            case RECENT -> cells.add(0, time / SECOND_MICROS, rows.measure(row));
+            case RECENT -> cells.add(0, time / SECOND_MICROS, rows.measure(row), sign);
             case SEARCH -> {
                 for (int word : rows.sampledWords(row)) {
-                    cells.add(word, time / MINUTE_MICROS, rows.measure(row));
+                    cells.add(word, time / MINUTE_MICROS, rows.measure(row), sign);
                 }
             }
         }

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The values of one table's rows, drawn before the run. It does not change afterwards. */
+/** The values of one table's rows, drawn before the run. They do not change afterwards. */
 public final class Pool {
     private static final int MAX_ROWS = 1 << 22;
     private static final int MAX_ROWS_WITH_TEXT = 1 << 16;
@@ -33,10 +34,12 @@ public final class Pool {
     private final long[] fingerprintsBefore;
 
     private final List<ColumnVector> columns = new ArrayList<>();
+    private final @Nullable UniqueTimes uniqueTimes;
     private int[][] sampledWords = {};
 
     public Pool(TableSpec table, SplittableRandom random) {
         this.table = table;
+        uniqueTimes = table.repeats() == null ? null : new UniqueTimes();
         int size = sizeFor(table);
         Zipf ranks = new Zipf(table.key().count(), table.key().skew());
         keys = new int[size];
@@ -63,6 +66,15 @@ public final class Pool {
     /** A power of two. */
     public int size() {
         return keys.length;
+    }
+
+    boolean hasRepeats() {
+        return table.repeats() != null;
+    }
+
+    /** The time for a row that should have about this one. */
+    long timeNear(long micros) {
+        return uniqueTimes == null ? micros : uniqueTimes.near(micros);
     }
 
     int key(int row) {

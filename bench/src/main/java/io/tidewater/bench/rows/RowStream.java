@@ -59,7 +59,7 @@ public final class RowStream {
             long key = isSerial
                     ? (firstSerial + row) * shard.count() + shard.index()
                     : (long) shard.index() * keyCount + local;
-            long time = dueMicros - agesMicros[draw];
+            long time = pool.timeNear(dueMicros - agesMicros[draw]);
             rows.set(
                     row,
                     key,

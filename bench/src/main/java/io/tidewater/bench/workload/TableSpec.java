@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param measure the column of whole numbers that views and reads add up
  * @param view names a view of the measure by minute and group
  * @param index names a search index on the column of words
+ * @param repeats if given, the key and the time are its primary key, and it has a last column {@code version}
  */
 public record TableSpec(
         String name,
@@ -27,7 +28,21 @@ public record TableSpec(
         @Nullable String view,
         @Nullable String index,
         List<StreamSpec> streams,
-        List<ReadSpec> reads) {
+        List<ReadSpec> reads,
+        @Nullable Repeats repeats) {
+
+    /**
+     * The shares of all rows that replace an earlier one of their producer, with new values. Those that are sent again have its version, and
+     * corrections the next. Each comes up to so many milliseconds after it.
+     */
+    public record Repeats(double resent, long resentMs, double corrected, long correctedMs) {
+        public Repeats {
+            require(
+                    resent >= 0 && corrected >= 0 && resent + corrected <= 0.5,
+                    "at most half of the rows can be repeats");
+            require(resentMs > 0 && correctedMs > 0, "repeats need resent_ms and corrected_ms");
+        }
+    }
 
     /** The key column, with how many keys there are and the Zipf exponent of their use. */
     public record Key(String name, int count, double skew) {
@@ -58,6 +73,9 @@ public record TableSpec(
                 "measure must name an INTEGER or BIGINT column");
         long texts = columns.stream().filter(TableSpec::hasWords).count();
         require(texts <= 1 && (index == null || texts == 1), "a table has at most one column of words, for its index");
+        require(
+                repeats == null || streams.stream().allMatch(stream -> stream.intervalMs() == 0),
+                "rows with repeats need times of their own, and so no interval_ms");
         for (ReadSpec read : reads) {
             require(read.kind() != ReadSpec.Kind.VIEW || view != null, "a read of the view needs a view");
             require(read.kind() != ReadSpec.Kind.SEARCH || index != null, "a search needs an index");
@@ -77,6 +95,7 @@ public record TableSpec(
         List<String> stages = new ArrayList<>(List.of("durable"));
         Optional.ofNullable(view).ifPresent(present -> stages.add("view:" + present));
         Optional.ofNullable(index).ifPresent(present -> stages.add("index:" + present));
+        Optional.ofNullable(repeats).ifPresent(_ -> stages.add("resolved"));
         return stages;
     }
 
@@ -84,10 +103,18 @@ public record TableSpec(
         String values = columns.stream()
                 .map(column -> "\"%s\" %s".formatted(column.name(), column.type()))
                 .collect(Collectors.joining(", "));
+        String primaryKey = repeats == null ? "" : ", version INTEGER, PRIMARY KEY (\"%s\", ts)".formatted(key.name());
         List<String> statements = new ArrayList<>();
         statements.add("""
                 CREATE TABLE "%s" ("%s" BIGINT NOT NULL, ts TIMESTAMP NOT NULL, "%s" INTEGER, %s)
-                WITH (partitions = %d, time = 'ts', key = '%s')""".formatted(name, key.name(), group.name(), values, partitions, key.name()));
+                WITH (partitions = %d, time = 'ts', key = '%s'%s)""".formatted(
+                        name,
+                        key.name(),
+                        group.name(),
+                        values + primaryKey,
+                        partitions,
+                        key.name(),
+                        repeats == null ? "" : ", version = 'version'"));
         if (view != null) {
             statements.add("""
                     CREATE MATERIALIZED VIEW "%s" AS
@@ -120,7 +147,8 @@ public record TableSpec(
                 view,
                 index,
                 streams.stream().map(stream -> stream.resized(resize)).toList(),
-                reads.stream().map(read -> read.resized(resize)).toList());
+                reads.stream().map(read -> read.resized(resize)).toList(),
+                repeats);
     }
 
     TableSpec withSuffix(String suffix) {
@@ -134,11 +162,12 @@ public record TableSpec(
                 view == null ? null : view + suffix,
                 index == null ? null : index + suffix,
                 streams,
-                reads);
+                reads,
+                repeats);
     }
 
     TableSpec withoutReads() {
-        return new TableSpec(name, partitions, key, group, columns, measure, view, index, streams, List.of());
+        return new TableSpec(name, partitions, key, group, columns, measure, view, index, streams, List.of(), repeats);
     }
 
     private static boolean hasWords(ColumnSpec column) {

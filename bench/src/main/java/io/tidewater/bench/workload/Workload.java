@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
  * A whole workload.
  *
  * @param storeFaults what to put to the stand-in store's {@code /_faults} for the run
- * @param lagP99Ms limits for {@code view}, {@code index} and {@code durable}
+ * @param lagP99Ms limits for {@code view}, {@code index}, {@code resolved} and {@code durable}
  */
 public record Workload(
         int version,
@@ -27,8 +27,8 @@ public record Workload(
         require(version == 1, "version must be 1");
         require(seconds > 0 && tables != null && !tables.isEmpty(), "a workload needs seconds and tables");
         require(
-                Set.of("view", "index", "durable").containsAll(lagP99Ms.keySet()),
-                "lag_p99_ms has view, index and durable");
+                Set.of("view", "index", "resolved", "durable").containsAll(lagP99Ms.keySet()),
+                "lag_p99_ms has view, index, resolved and durable");
     }
 
     public double rowsPerSecond() {

@@ -20,8 +20,16 @@ import java.util.stream.Collectors;
 
 /** Reads workloads, built in or from a user's file. */
 public final class WorkloadFile {
-    public static final List<String> BUILT_IN =
-            List.of("halyard", "halyard-burst", "large", "small", "bulk", "quiet", "dashboard");
+    public static final List<String> BUILT_IN = List.of(
+            "halyard",
+            "halyard-burst",
+            "large",
+            "small",
+            "bulk",
+            "quiet",
+            "dashboard",
+            "corrections",
+            "corrections-backfill");
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
