@@ -42,6 +42,7 @@ class FormatsTest {
             Map.entry("problem", "core.Problem"),
             Map.entry("piece footer", "derived.piece.Piece$Footer"),
             Map.entry("piece manifest", "derived.store.Manifest"),
+            Map.entry("resolved manifest", "derived.resolved.ResolvedManifest"),
             Map.entry("saved version", "lake.catalog.SavedVersion$Content"),
             Map.entry("loans", "lake.format.Loans"),
             Map.entry("pointer", "lake.format.Pointer"),

@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,14 @@ public record Stage(String name, long derivedId) {
 
     public static final Stage DURABLE = new Stage("durable", 0);
 
+    /** Only a table with a primary key has it. */
+    public static final Stage RESOLVED = new Stage("resolved", DerivedStages.RESOLVED_ID);
+
     public static List<Stage> allOf(TableDefinition table) {
         List<Stage> stages = new ArrayList<>(List.of(ACCEPTED, REPLICATED, QUERYABLE, DURABLE));
+        if (table.primaryKey() != null) {
+            stages.add(RESOLVED);
+        }
         table.views().forEach(view -> stages.add(new Stage(view.stageName(), view.id())));
         table.indexes().forEach(index -> stages.add(new Stage(index.stageName(), index.id())));
         return stages;

@@ -3,6 +3,7 @@ package io.tidewater.derived;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Progress;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Keeper;
 import io.tidewater.derived.build.Loan;
@@ -56,6 +57,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
 
     private final Neighbours parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
+    private final Function<TableDefinition, StageId> otherFolder;
     private final Workers workers;
     private final Keeper.Shared shared;
     private final PieceReader reader;
@@ -75,8 +77,15 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private boolean isSweeper;
     private boolean closed;
 
-    /** @param bindings names a table's views and indexes. It must not block */
-    public StageService(Neighbours parts, Function<TableDefinition, List<PieceKind.Binding>> bindings) {
+    /**
+     * @param bindings names a table's views and indexes. It must not block
+     * @param otherFolder names a folder of the table that lies among theirs, and must not be swept
+     */
+    public StageService(
+            Neighbours parts,
+            Function<TableDefinition, List<PieceKind.Binding>> bindings,
+            Function<TableDefinition, StageId> otherFolder) {
+        this.otherFolder = otherFolder;
         this.parts = parts;
         this.bindings = bindings;
         this.workers = new Workers(parts.node());
@@ -136,6 +145,10 @@ public final class StageService implements DerivedStages, AutoCloseable {
         return reader;
     }
 
+    public Keeper.Shared shared() {
+        return shared;
+    }
+
     public PieceRoute route() {
         return route;
     }
@@ -164,6 +177,11 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 now.values().stream().mapToInt(table -> table.stages.size()).sum();
         boolean dropped = false;
         for (Table old : before.values()) {
+            TableDefinition former = old.placement.definition();
+            if (!former.isAppendOnly() && !isDefined(state, otherFolder.apply(former))) {
+                sweeper.expectLateUploads();
+                dropped = true;
+            }
             Map<Long, Derivation> kept = stagesOf(old.placement.definition().id());
             for (Derivation stage : old.stages.values()) {
                 if (!kept.containsValue(stage)) {
@@ -281,7 +299,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private boolean isDefined(ClusterState state, StageId id) {
         TablePlacement table = state.tables().get(id.tableId());
         return table != null
-                && bindings.apply(table.definition()).stream().anyMatch(stage -> stage.storageId() == id.storageId());
+                && (otherFolder.apply(table.definition()).equals(id)
+                        || bindings.apply(table.definition()).stream()
+                                .anyMatch(stage -> stage.storageId() == id.storageId()));
     }
 
     private Map<Long, Derivation> stagesOf(long tableId) {

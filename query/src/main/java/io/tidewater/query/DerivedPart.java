@@ -5,6 +5,8 @@ import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
+import io.tidewater.derived.resolved.ListedReads;
+import io.tidewater.derived.resolved.ResolverService;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.search.IndexReads;
 import io.tidewater.derived.view.ViewKind;
@@ -13,22 +15,28 @@ import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.resolve.DeadLists;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Materialized views and search indexes on one node. */
+/** Materialized views, search indexes and lists of dead rows on one node. */
 final class DerivedPart implements AutoCloseable {
     static final List<Setting<?>> SETTINGS = StageSettings.ALL;
 
     private final Engine engine;
     private final StageService stages;
     private final RawRows raw;
+    private final ResolverService resolvers;
+    private final ViewReads views;
+    private final DeadLists deadLists;
 
-    private DerivedPart(Neighbours parts, ViewCompiler compiler) {
+    private DerivedPart(Neighbours parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
         this.engine = parts.engine();
         this.raw = new RawRows(parts);
         MemoryPool memory = parts.node().memory();
@@ -39,18 +47,27 @@ final class DerivedPart implements AutoCloseable {
                                 table.views().stream()
                                         .map(view -> ViewKind.bind(table, view, parts.engine(), layouts, memory)),
                                 table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine(), memory)))
-                        .toList());
+                        .toList(),
+                ResolverService::idOf);
+        this.resolvers = new ResolverService(parts, cuts, stages);
+        this.views = new ViewReads(stages.reader(), stages.route(), raw);
+        this.deadLists = new ListedReads(parts, views);
     }
 
     /** It does not wait for other nodes. */
-    static DerivedPart start(Neighbours parts, ViewCompiler compiler) {
-        DerivedPart part = new DerivedPart(parts, compiler);
+    static DerivedPart start(Neighbours parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
+        DerivedPart part = new DerivedPart(parts, compiler, cuts);
         part.stages.start();
+        part.resolvers.start();
         return part;
     }
 
     Views views() {
-        return new ViewReads(stages.reader(), stages.route(), raw);
+        return views;
+    }
+
+    DeadLists deadLists() {
+        return deadLists;
     }
 
     Searches searches() {
@@ -62,11 +79,12 @@ final class DerivedPart implements AutoCloseable {
     }
 
     DerivedStages stages() {
-        return stages;
+        return resolvers;
     }
 
     @Override
     public void close() {
+        resolvers.close();
         stages.close();
     }
 }

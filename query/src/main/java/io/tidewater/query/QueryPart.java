@@ -110,10 +110,12 @@ public final class QueryPart implements AutoCloseable {
                         cache,
                         engine,
                         scans),
-                views);
+                views,
+                cuts);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans);
-        Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches(), splits);
+        Readers readers = new Readers(
+                cuts, catalog, remembering, derived.views(), derived.searches(), splits, derived.deadLists());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanSource scanSource = new ScanSource(node.nodeId(), cluster, catalog, remembering, worker);
         BatchScheduler batches = new BatchScheduler(node, cluster, cuts);

@@ -8,6 +8,7 @@ import io.tidewater.core.Position;
 import io.tidewater.derived.StageService;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.resolved.ResolverService;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -76,7 +77,8 @@ class RebuiltStageTest {
                 engine,
                 table.scans(engine));
         ViewCompiler compiler = new ViewCompiler(engine);
-        StageService stages = new StageService(parts, definition -> bindings(definition, parts, compiler));
+        StageService stages =
+                new StageService(parts, definition -> bindings(definition, parts, compiler), ResolverService::idOf);
         LoopbackNode.introduce(List.of(node));
         stages.start();
         table.setMember("n1", Member.State.UP);

@@ -70,7 +70,7 @@ final class StageCluster implements AutoCloseable {
         List<LoopbackNode> all = new ArrayList<>(List.of(loopback));
         nodes.values().forEach(node -> all.add(node.loopback));
         LoopbackNode.introduce(all);
-        nodes.put(id, new Node(loopback, engine, compiler, DerivedPart.start(parts, compiler)));
+        nodes.put(id, new Node(loopback, engine, compiler, DerivedPart.start(parts, compiler, () -> null)));
         table.setMember(id, Member.State.UP);
     }
 

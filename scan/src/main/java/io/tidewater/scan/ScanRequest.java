@@ -1,5 +1,6 @@
 package io.tidewater.scan;
 
+import io.tidewater.columns.filter.KeyFilter;
 import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param fragment null gives the rows themselves, as {@code columns}. When a filter names values of the table's key,
  *     that is by far the cheapest way: no other node then starts DuckDB on hot rows
  * @param isLong whether it is for a long query, whose tasks yield to others
+ * @param mask if given, exactly the rows that it keeps
+ * @param keys if given, exactly the rows that it passes
+ * @param isUrgent whether other reads wait for it, so that it must not wait for them. Its maker runs one at a time
  */
 public record ScanRequest(
         Cut cut,
@@ -28,7 +32,21 @@ public record ScanRequest(
         List<Column> columns,
         List<ColumnFilter> filters,
         @Nullable Fragment fragment,
-        boolean isLong) {
+        boolean isLong,
+        @Nullable RowMask mask,
+        @Nullable KeyFilter keys,
+        boolean isUrgent) {
+
+    public ScanRequest(
+            Cut cut,
+            @Nullable PositionRanges only,
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            @Nullable Fragment fragment,
+            boolean isLong) {
+        this(cut, only, columns, filters, fragment, isLong, null, null, false);
+    }
+
     public ScanRequest(
             Cut cut,
             @Nullable PositionRanges only,
@@ -39,7 +57,21 @@ public record ScanRequest(
     }
 
     public ScanRequest asLong(boolean value) {
-        return new ScanRequest(cut, only, columns, filters, fragment, value);
+        return new ScanRequest(cut, only, columns, filters, fragment, value, mask, keys, isUrgent);
+    }
+
+    public ScanRequest asUrgent() {
+        return new ScanRequest(cut, only, columns, filters, fragment, isLong, mask, keys, true);
+    }
+
+    public ScanRequest with(@Nullable RowMask value) {
+        return value == null || value.keepsAll()
+                ? this
+                : new ScanRequest(cut, only, columns, filters, fragment, isLong, value, keys, isUrgent);
+    }
+
+    public ScanRequest with(@Nullable KeyFilter value) {
+        return new ScanRequest(cut, only, columns, filters, fragment, isLong, mask, value, isUrgent);
     }
 
     /**

@@ -532,7 +532,7 @@ class CorrectionsTest {
         assertThat(loaded.text()).contains("has a primary key");
         assertThat(cluster.send(cluster.request(0, tables)).text()).doesNotContain("closed");
         assertThatThrownBy(() -> run("INSERT INTO closed VALUES (NULL)")).hasMessageContaining("NULL");
-        for (String stage : List.of("resolved", "published")) {
+        for (String stage : List.of("published")) {
             assertThatThrownBy(() ->
                             client.whenReached(stage, List.of(cutOf("closed"))).join())
                     .hasMessageContaining("stage");

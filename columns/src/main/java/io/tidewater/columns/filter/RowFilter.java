@@ -50,6 +50,13 @@ public final class RowFilter {
         boolean contains(int partition, long position);
     }
 
+    /** Rows that do not change, and so can remember which of them the mask keeps: one bit for each. */
+    public interface Unchanging {
+        long @Nullable [] keptRows();
+
+        void remember(long[] keptRows);
+    }
+
     /** Those that name values come first, since they leave the fewest rows. */
     private final List<Condition> conditions = new ArrayList<>();
 
@@ -69,6 +76,8 @@ public final class RowFilter {
     private boolean hasEnough;
     private @Nullable Removal removal;
     private @Nullable Contest contest;
+    private @Nullable PositionLookup mask;
+    private KeyFilter.@Nullable Probe keys;
 
     /**
      * @param known the columns that filters may name; a filter on another is ignored
@@ -108,6 +117,16 @@ public final class RowFilter {
     /** Also leaves out the rows that retention has removed. */
     public void leaveOut(@Nullable Removal removed) {
         removal = removed;
+    }
+
+    /** Also leaves out the rows at other positions than these. */
+    public void keepOnly(PositionLookup wanted) {
+        mask = wanted;
+    }
+
+    /** Also leaves out the rows that this does not pass. */
+    public void keepOnly(KeyFilter wanted) {
+        keys = new KeyFilter.Probe(wanted);
     }
 
     /** Leaves out all further rows. It may be called while a batch is passed on. */
@@ -153,6 +172,9 @@ public final class RowFilter {
             if (!condition.overlaps(extents.apply(condition.column().fieldId()))) {
                 return false;
             }
+        }
+        if (keys != null && !keys.filter.mayMatch(extents)) {
+            return false;
         }
         if (contest == null) {
             return true;
@@ -252,6 +274,8 @@ public final class RowFilter {
         RowFilter ranks = new RowFilter(List.of(), List.of(), List.of(top.by()), _ -> {});
         ranks.conditions.addAll(conditions);
         ranks.removal = removal;
+        ranks.mask = mask;
+        ranks.keys = keys;
         ranks.contest = trial;
         ranks.addAll(hot, check, true);
         return trial;
@@ -336,7 +360,10 @@ public final class RowFilter {
         if (contest != null) {
             read.add(contest.top().by());
         }
-        if (byPosition) {
+        if (keys != null) {
+            read.addAll(keys.filter.columns());
+        }
+        if (byPosition || mask != null) {
             read.addAll(List.of(Column.PARTITION, Column.POSITION));
         }
         return read;
@@ -359,6 +386,9 @@ public final class RowFilter {
         selectAll(rowCount);
         Columns<E> source = fitting(rows, only);
         int count = narrow(source, selected, rowCount);
+        if (count > 0 && keys != null) {
+            count = keys.narrow(rows, selected, count);
+        }
         if (count > 0 && removal != null) {
             count = keepRetained(removal, source, rows, count);
         }
@@ -367,12 +397,35 @@ public final class RowFilter {
             Columns.of(rows, positions).load(Column.POSITION);
             count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
         }
+        if (count > 0 && mask != null) {
+            count = keepMasked(mask, rows, rowCount, count);
+        }
         if (count > 0 && contest != null) {
             count = contest.narrow(source.load(contest.top().by()), selected, count);
         }
         if (count > 0) {
             takeInParts(source, rows, only, count);
         }
+    }
+
+    private <E extends Exception> int keepMasked(PositionLookup wanted, Columns.Loader<E> rows, int rowCount, int count)
+            throws E {
+        long[] bits = rows instanceof Unchanging known ? known.keptRows() : null;
+        if (bits == null) {
+            Columns.of(rows, partitions).load(Column.PARTITION);
+            Columns.of(rows, positions).load(Column.POSITION);
+            bits = wanted.bitsOf(partitions.words, positions.words, rowCount);
+            if (rows instanceof Unchanging known) {
+                known.remember(bits);
+            }
+        }
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            int row = selected[index];
+            selected[kept] = row;
+            kept += (int) (bits[row >>> 6] >>> row) & 1;
+        }
+        return kept;
     }
 
     private <E extends Exception> Columns<E> fitting(Columns.Loader<E> rows, @Nullable Positions only) {

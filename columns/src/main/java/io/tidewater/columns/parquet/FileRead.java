@@ -18,6 +18,20 @@ public final class FileRead {
     /** Or fewer, if they would be larger than this. */
     private static final long MAX_RUN_BYTES = 4 << 20;
 
+    /** Remembers which of this file's rows the filter's mask keeps: its deletion vectors. */
+    public interface Vectors {
+        Vectors NONE = new Vectors() {};
+
+        /** Some rows of the pages that start at this byte. */
+        record Span(long offset, int fromRow, int toRow) {}
+
+        default long @Nullable [] get(Span rows) {
+            return null;
+        }
+
+        default void put(Span rows, long[] keptRows) {}
+    }
+
     private final long rowBytes;
     private final FileSource file;
     private final List<PageRun> runs;
@@ -76,6 +90,10 @@ public final class FileRead {
 
     /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
     public void run(Runnable check) throws IOException {
+        run(check, Vectors.NONE);
+    }
+
+    public void run(Runnable check, Vectors vectors) throws IOException {
         try (PageDecoder decoder = PageDecoder.take()) {
             for (PageRun whole : runs) {
                 long pageBytes = whole.group().uncompressedBytes / whole.pages().count();
@@ -83,7 +101,7 @@ public final class FileRead {
                 for (int from = whole.from(); from < whole.to(); from += pages) {
                     check.run();
                     PageRun run = whole.withPages(from, Math.min(whole.to(), from + pages));
-                    read(run, decoder);
+                    read(run, decoder, vectors);
                 }
             }
         } finally {
@@ -92,10 +110,10 @@ public final class FileRead {
     }
 
     /** A key's rows lie side by side, so its other columns are decoded only from the first of them to the last. */
-    private void read(PageRun run, PageDecoder decoder) throws IOException {
+    private void read(PageRun run, PageDecoder decoder, Vectors vectors) throws IOException {
         Column named = filter.namedColumn();
         if (named == null) {
-            filter.add(run.rowCount(), new Rows(run, decoder, 0, run.rowCount(), 0, null), only);
+            filter.add(run.rowCount(), new Rows(run, decoder, vectors, 0, run.rowCount(), 0, null), only);
             return;
         }
         Values keys = decoder.searched.reset(named.type());
@@ -106,17 +124,32 @@ public final class FileRead {
         }
         int fromRow = run.startAtOrBefore(first);
         int toRow = filter.nextNamed(keys, keys.size - 1, -1) + 1;
-        filter.add(toRow - fromRow, new Rows(run, decoder, fromRow, toRow, named.fieldId(), keys), only);
+        filter.add(toRow - fromRow, new Rows(run, decoder, vectors, fromRow, toRow, named.fieldId(), keys), only);
     }
 
     /** Some of a run's rows. {@code keys} has one field of all of them, if that has been decoded. */
     private record Rows(
             PageRun run,
             PageDecoder decoder,
+            Vectors vectors,
             int from,
             int to,
             int keyFieldId,
-            @Nullable Values keys) implements Columns.Loader<IOException> {
+            @Nullable Values keys) implements Columns.Loader<IOException>, RowFilter.Unchanging {
+        @Override
+        public long @Nullable [] keptRows() {
+            return vectors.get(span());
+        }
+
+        @Override
+        public void remember(long[] keptRows) {
+            vectors.put(span(), keptRows);
+        }
+
+        private Vectors.Span span() {
+            return new Vectors.Span(run.dataOf(0).offset(), from, to);
+        }
+
         @Override
         public void load(int fieldId, Values into) throws IOException {
             if (keys != null && fieldId == keyFieldId && into.type.equals(keys.type)) {
@@ -129,7 +162,8 @@ public final class FileRead {
         @Override
         public Columns.Part<IOException> around(int fromRow, int toRow) {
             int start = run.startAtOrBefore(from + fromRow);
-            return new Columns.Part<>(start - from, new Rows(run, decoder, start, from + toRow, keyFieldId, keys));
+            return new Columns.Part<>(
+                    start - from, new Rows(run, decoder, vectors, start, from + toRow, keyFieldId, keys));
         }
     }
 

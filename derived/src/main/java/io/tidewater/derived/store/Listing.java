@@ -20,7 +20,7 @@ public record Listing(ObjectStore store) {
                 .toList();
     }
 
-    List<String> keys(StageId stage) {
+    public List<String> keys(StageId stage) {
         List<String> keys = new ArrayList<>();
         for (List<String> page = page(stage.prefix(), "");
                 !page.isEmpty();
@@ -30,7 +30,7 @@ public record Listing(ObjectStore store) {
         return keys;
     }
 
-    Undeleted delete(List<String> keys) {
+    public Undeleted delete(List<String> keys) {
         return keys.isEmpty() ? Undeleted.NONE : store.delete(keys, Deadline.afterMillis(REQUEST_MILLIS));
     }
 }

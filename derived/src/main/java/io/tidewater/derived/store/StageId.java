@@ -31,7 +31,7 @@ public record StageId(long tableId, long storageId) {
         return "%s%x/%x/".formatted(ROOT, tableId, storageId);
     }
 
-    String manifestKey() {
+    public String manifestKey() {
         return prefix() + "manifest";
     }
 

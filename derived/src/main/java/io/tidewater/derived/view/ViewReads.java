@@ -5,7 +5,6 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.read.Concatenation;
@@ -21,7 +20,6 @@ import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.ViewPlan;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a view's partial rows at a cut: from its pieces, and from the table's rows for whatever those do not cover. */
@@ -85,7 +83,17 @@ public final class ViewReads implements Views {
                         (cut, ranges, deadline) -> fromRows(read, cut, ranges, deadline));
     }
 
-    private static Selection selectionOf(Read read, ViewLayout layout) {
+    /** Null if the read cannot use pieces. */
+    public @Nullable Buckets bucketsOf(Read read) {
+        if (!(pieces.kindOf(read.table().id(), ViewKind.storageId(read.view())) instanceof ViewKind kind)) {
+            return null;
+        }
+        boolean hasFloor =
+                !read.cut().floors().isEmpty() && read.table().timeColumn().isPresent();
+        return hasFloor && kind.layout().timeKey() == null ? null : new Buckets(read, kind.layout());
+    }
+
+    static Selection selectionOf(Read read, ViewLayout layout) {
         ViewLayout.TimeKey key = layout.timeKey();
         Expiry expiry =
                 Expiry.of(key == null ? null : key.column(), read.cut().floors().highest());
@@ -121,13 +129,8 @@ public final class ViewReads implements Views {
         if (old == null) {
             return null;
         }
-        String sql = "SELECT %s FROM (%s) WHERE %s"
-                .formatted(
-                        layout.shown().stream().map(Column::name).collect(Collectors.joining(", ")),
-                        layout.stored().partialSql(RawRows.INPUT),
-                        OldRows.isBeforeFloor(key.column(), cut));
-
-        RawRows.Work work = new RawRows.Work(Statement.of(sql), layout.stored().tableColumns(), old.filters());
+        RawRows.Work work = new RawRows.Work(
+                new Buckets(read, layout).partials(true), layout.stored().tableColumns(), old.filters());
         return raw.compute(work, cut, old.ranges(), deadline);
     }
 }

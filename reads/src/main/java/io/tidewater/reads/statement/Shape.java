@@ -61,16 +61,22 @@ public final class Shape {
     private final List<Conditions.Condition> narrowing;
 
     private final boolean wantsLatest;
+    private final LiveRows live;
 
     private Shape(
-            PlainSelect select, @Nullable List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
-
+            PlainSelect select,
+            @Nullable List<Step> steps,
+            Subject subject,
+            List<Conditions.Condition> conditions,
+            LiveRows live) {
+        this.live = live;
         this.plan = select.plan();
 
         this.hasDates = select.hasDates();
         Step.SortKey latest = steps == null ? null : latestFirst(steps, subject);
         boolean nullsWin = latest != null && latest.nullsFirst() && mayLackTime(subject, conditions);
-        this.wantsLatest = latest != null && (!nullsWin || subject.viewId() == 0);
+        this.wantsLatest =
+                latest != null && (!nullsWin || (subject.viewId() == 0 && live.undeletedFrom() == Subject.ALWAYS));
         this.subject = subject.keepingTimeless(wantsLatest && nullsWin);
         this.topic = Topic.of(this.subject);
         this.narrowing = conditions.stream()
@@ -94,19 +100,22 @@ public final class Shape {
             when scan.fragment() == null -> {
                 List<Column> columns = new ArrayList<>(scan.fields());
                 table.timeColumn().filter(time -> !columns.contains(time)).ifPresent(columns::add);
+                LiveRows live = LiveRows.of(table, columns);
                 int key = indexOf(
                         columns,
                         column -> column.fieldId() == table.keyFieldId() && isListed(column, scan.conditions()));
                 int time = indexOf(columns, column -> column.fieldId() == table.timeFieldId());
-                yield key < 0
+                yield key < 0 || !live.areKnown()
                         ? Optional.empty()
                         : Optional.of(new Shape(
                                 select,
                                 steps,
                                 new Subject(table.id(), table.schema().version(), 0, null, columns, key, time, 0, 1),
-                                scan.conditions()));
+                                scan.conditions(),
+                                live));
             }
-            case Read.View read ->
+            case Read.View read
+            when table.isAppendOnly() ->
                 read.view().plan().rollup().map(rollup -> {
                     List<Column> columns = read.view().plan().partialColumns();
                     int time = indexOf(rollup.keys(), key -> key.column().fieldId() == table.timeFieldId());
@@ -131,7 +140,8 @@ public final class Shape {
                                     time,
                                     0,
                                     1),
-                            read.conditions());
+                            read.conditions(),
+                            LiveRows.of(table, List.of()));
                 });
             default -> Optional.empty();
         };
@@ -158,13 +168,13 @@ public final class Shape {
                 since = Math.max(since, earliest(filter));
             }
         }
-        if (keys.length == 0 || keys.length > MAX_KEYS) {
+        if (keys.length == 0 || keys.length > MAX_KEYS || (since < live.undeletedFrom() && !wantsLatest)) {
             return null;
         }
         long first = wantsLatest
                 ? Math.max(since, subject.timeOf(System.currentTimeMillis() * 1_000 - LATEST_MICROS))
                 : since;
-        return new Bound(new Wanted(topic, keys, first), since, bound, arguments);
+        return new Bound(new Wanted(topic, keys, Math.max(first, live.undeletedFrom())), since, bound, arguments);
     }
 
     /** The statement with its values, for one run. */
@@ -187,7 +197,7 @@ public final class Shape {
 
         /** The time from which it could need rows. */
         public long since() {
-            return since;
+            return Math.max(since, live.undeletedFrom());
         }
 
         /** Whether {@link #finish} blocks. */
@@ -198,17 +208,19 @@ public final class Shape {
         /** Null if those rows are not enough to be sure of the answer. */
         public @Nullable QueryPage finish(Found found, Engine engine, int timeoutMillis) {
             long floor = subject.timeOf(found.cut().cuts().getFirst().floors().highest());
-            Frame rows = topic.layout().read(found.rows(), Math.max(since, found.since()), floor);
-            if (rows == null) {
+            long first = Math.max(since(), found.since());
+            Frame written = topic.layout().read(found.rows(), first, floor);
+            if (written == null) {
                 return null;
             }
+            Frame rows = live.among(written);
             QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut(), List.of(), null);
             if (steps == null) {
                 return new QueryPage(head, inEngine(rows, engine, timeoutMillis), 0);
             }
             Frame result = steps.apply(rows);
             // Earlier rows could not push out the latest, once there are as many of those as are wanted.
-            return result == null || (since < found.since() && steps.wantMore())
+            return result == null || (since < first && steps.wantMore())
                     ? null
                     : new QueryPage(head, batchesOf(result), 0);
         }

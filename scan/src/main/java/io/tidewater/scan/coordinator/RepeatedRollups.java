@@ -47,7 +47,7 @@ public final class RepeatedRollups implements Scans {
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
         Rollup rollup = request.fragment() == null ? null : request.fragment().rollup();
-        if (rollup == null || request.only() != null) {
+        if (rollup == null || request.only() != null || request.mask() != null || request.keys() != null) {
             return scans.scan(request, deadline);
         }
         Cut cut = request.cut();

@@ -3,11 +3,26 @@ package io.tidewater.scan.engine;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that one thread at a time reads once. Only reaching the end proves that they are whole. */
 public interface BatchStream extends AutoCloseable {
+    /** One of batches that are at hand. */
+    static BatchStream of(List<ResultColumn> columns, List<ColumnBatch> batches) {
+        record AtHand(List<ResultColumn> columns, Iterator<ColumnBatch> left) implements BatchStream {
+            @Override
+            public @Nullable ColumnBatch next() {
+                return left.hasNext() ? left.next() : null;
+            }
+
+            @Override
+            public void close() {}
+        }
+        return new AtHand(columns, batches.iterator());
+    }
+
     List<ResultColumn> columns();
 
     /**

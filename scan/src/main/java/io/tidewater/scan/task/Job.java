@@ -1,5 +1,6 @@
 package io.tidewater.scan.task;
 
+import io.tidewater.columns.filter.KeyFilter;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
@@ -7,6 +8,7 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Parameters;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param rollup the same as the SQL, and likewise {@code top}
  * @param isLong whether it is for a long query, whose tasks yield to others
  * @param generation of the table's erasures. No answer of another generation holds
+ * @param mask a task opens it, and gives it to the {@link #filter}
+ * @param isUrgent whether its tasks pass the line in which long ones wait for memory
  */
 public record Job(
         long tableId,
@@ -43,7 +47,10 @@ public record Job(
         @Nullable Rollup rollup,
         @Nullable Top top,
         boolean isLong,
-        int generation) {
+        int generation,
+        @Nullable RowMask mask,
+        @Nullable KeyFilter keys,
+        boolean isUrgent) {
     /** A fragment as it travels. */
     public record Sql(
             String text,
@@ -103,13 +110,16 @@ public record Job(
                 filtered,
                 request.filters(),
                 key,
-                key != null || fewOfRanges || sql == null,
+                key != null || fewOfRanges || sql == null || request.keys() != null,
                 removalFor(table, request),
                 sql,
                 fragment == null ? null : fragment.rollup(),
                 fragment == null ? null : fragment.top(),
                 request.isLong(),
-                table.erasures().generation());
+                table.erasures().generation(),
+                request.mask(),
+                request.keys(),
+                request.isUrgent());
     }
 
     /** Floors below a filter on time remove nothing that it wants. Without them, kept rollups outlast each rise of the floor. */
@@ -141,7 +151,21 @@ public record Job(
 
     public Job with(List<ColumnFilter> others) {
         return new Job(
-                tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top, isLong, generation);
+                tableId,
+                columns,
+                filtered,
+                others,
+                key,
+                picksRows,
+                removal,
+                sql,
+                rollup,
+                top,
+                isLong,
+                generation,
+                mask,
+                keys,
+                isUrgent);
     }
 
     /** A filter that gives the fragment's result by itself, or null if none can. */
@@ -165,6 +189,9 @@ public record Job(
     public RowFilter filter(Consumer<ColumnBatch> batches) {
         RowFilter filter = new RowFilter(filtered, filters, columns, batches);
         filter.leaveOut(removal);
+        if (keys != null) {
+            filter.keepOnly(keys);
+        }
         return filter;
     }
 }

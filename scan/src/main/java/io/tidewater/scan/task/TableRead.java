@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitBy one of the columns, if only the rows of one {@link Part} are read
  * @param select what the statement sees, as a SELECT from {@link #ROWS} and the small inputs that are {@code joined}
  * @param generation of the table's erasures. A node that knows only an earlier one could read rows that {@code select} does not leave out
+ * @param mask if given, {@link #ROWS} has just the rows that it keeps
  */
 public record TableRead(
         Cut cut,
@@ -26,7 +28,8 @@ public record TableRead(
         @Nullable Column splitBy,
         String select,
         Map<String, Input.Batches> joined,
-        int generation) {
+        int generation,
+        @Nullable RowMask mask) {
     public static final String ROWS = "stored_rows";
 
     public TableRead(
@@ -36,7 +39,7 @@ public record TableRead(
             @Nullable Column splitBy,
             String select,
             Map<String, Input.Batches> joined) {
-        this(cut, columns, filters, splitBy, select, joined, 0);
+        this(cut, columns, filters, splitBy, select, joined, 0, null);
     }
 
     /** Its rows beyond a catalog version's boundary. */

@@ -6,6 +6,7 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.RollupQuestion;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's small rollups of files or their parts, and of the hot ranges that each task had to read. Every cut that
@@ -32,7 +34,7 @@ final class KeptRollups {
     /** A task whose reader is slow, or whose groups are too many to keep, holds up an equal one no longer than this. */
     private static final long MAX_TURN_WAIT_MILLIS = 5_000;
 
-    private record InFile(Shape shape, StoredFile file) {}
+    private record InFile(Shape shape, StoredFile file, RowMask.@Nullable Effect masked) {}
 
     private final Cache<InFile, Answer> ofFiles;
 
@@ -102,7 +104,7 @@ final class KeptRollups {
          */
         <T> T inTurn(List<StoredFile> files, Deadline deadline, Supplier<T> work) {
             List<InFile> wanted = files.stream()
-                    .map(file -> new InFile(question.shape(), file))
+                    .map(file -> new InFile(question.shape(), file, null))
                     .toList();
             List<InFile> mine = claim(wanted, deadline.atMostMillis(MAX_TURN_WAIT_MILLIS));
             try {
@@ -129,8 +131,8 @@ final class KeptRollups {
         }
 
         /** Returns whether the rollup of all wanted rows of the file was at hand, and has been sent. */
-        boolean sendFile(StoredFile file) {
-            Answer kept = ofFiles.getIfPresent(new InFile(question.shape(), file));
+        boolean sendFile(StoredFile file, RowMask.@Nullable Effect masked) {
+            Answer kept = ofFiles.getIfPresent(new InFile(question.shape(), file, masked));
             if (kept == null || !question.isServedBy(kept)) {
                 return false;
             }
@@ -139,11 +141,12 @@ final class KeptRollups {
         }
 
         /** Like {@link #keepHot}, for all wanted rows of a file. */
-        void keepFile(StoredFile file, RowFilter filter) {
+        void keepFile(StoredFile file, RowMask.@Nullable Effect masked, RowFilter filter) {
             filter.takeFewGroups().ifPresent(rows -> {
                 rows.forEach(out);
                 ofFiles.put(
-                        new InFile(question.shape(), file), new Answer(question.lower(), PositionRanges.EMPTY, rows));
+                        new InFile(question.shape(), file, masked),
+                        new Answer(question.lower(), PositionRanges.EMPTY, rows));
             });
         }
     }

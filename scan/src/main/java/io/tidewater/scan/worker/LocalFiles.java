@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.columns.filter.PositionLookup;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.FileRead;
@@ -9,6 +10,7 @@ import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.OpenLists;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one {@link TableRead}. DuckDB reads most of them itself, and only the row groups of the part's range are fetched.
- * It cannot skip pages, leave out what retention has removed, or pass over values that are too wide for the cut. Where that matters,
+ * It cannot skip pages, leave out dead rows or what retention has removed, or pass over values that are too wide for the cut. Where that matters,
  * Java picks the rows into a spool.
  */
 final class LocalFiles implements AutoCloseable {
@@ -90,6 +92,17 @@ final class LocalFiles implements AutoCloseable {
 
     /** Fails with a transient error if there is no room for the files. */
     List<Rows> open(List<DataFile> listed, Deadline deadline, Runnable check) {
+        try (OpenLists lists = new OpenLists(tools.files().cache(), deadline)) {
+            if (read.mask() != null) {
+                PositionLookup live = lists.open(read.mask());
+                inRange.keepOnly(live);
+                withNulls.keepOnly(live);
+            }
+            return fetchAndPick(listed, deadline, check);
+        }
+    }
+
+    private List<Rows> fetchAndPick(List<DataFile> listed, Deadline deadline, Runnable check) {
         OpenFiles files = tools.open(listed, deadline);
         opened = files;
         Map<FileSource, Way> ways = new ConcurrentHashMap<>();
@@ -164,6 +177,7 @@ final class LocalFiles implements AutoCloseable {
                 ? FileSurvey.runsFor(footer, new RowFilter(List.of(key), part.filtersOn(key), List.of(), _ -> {}))
                 : List.of(footer);
         if (!footer.fitsIn(read.columns())
+                || (read.mask() != null && !read.mask().effectOn(footer).keepsAll())
                 || (removal != null && footer.anyGroup(removal::mayApply))
                 || rowsInPages * PICKING_COST
                         < runs.stream().mapToLong(Footer::rowCount).sum()) {

@@ -137,8 +137,8 @@ public final class LocalInputs implements AutoCloseable {
     }
 
     private Rows scanned(TableRead read, Part part, @Nullable PositionRanges only, long rows) {
-        ScanRequest request =
-                new ScanRequest(read.cut(), only, read.columns(), filtersOf(read, part, true), null, true);
+        ScanRequest request = new ScanRequest(read.cut(), only, read.columns(), filtersOf(read, part, true), null, true)
+                .with(read.mask());
         return new Rows(
                 new Input.Reopened(
                         Results.columnsOf(read.columns()), () -> tools.scans().scan(request, deadline), rows),

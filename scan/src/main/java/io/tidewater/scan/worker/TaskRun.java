@@ -12,6 +12,8 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.OpenLists;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -77,6 +79,7 @@ final class TaskRun {
             BacklogCopies copies,
             OpenFiles.Shared files,
             KeptRollups rollups,
+            DeletionVectors vectors,
             long maxRollupRows,
             Semaphore pinning,
             Semaphore fetching,
@@ -113,10 +116,11 @@ final class TaskRun {
         Removal removal = job.removal();
         this.picksRows = job.picksRows()
                 || rollup != null
+                || job.mask() != null
                 || (removal != null && removal.floors().mayRemove(task.hot()));
         RowFilter direct = rollup != null ? rollup : job.top(this::send);
         this.filter = direct != null ? direct : job.filter(job.sql() == null ? this::send : this::pick);
-        this.kept = rollup == null || job.key() != null
+        this.kept = rollup == null || job.key() != null || job.keys() != null
                 ? null
                 : tools.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
     }
@@ -142,7 +146,11 @@ final class TaskRun {
     }
 
     void run() {
-        try (memory) {
+        try (memory;
+                OpenLists lists = new OpenLists(tools.files().cache(), exchange.deadline())) {
+            if (job.mask() != null) {
+                filter.keepOnly(lists.open(job.mask()));
+            }
             readAll();
         }
     }
@@ -239,7 +247,7 @@ final class TaskRun {
             indexMicros = microsSince(startNanos);
             return candidates;
         }
-        return kept == null ? ranges : kept.sendHot(ranges);
+        return kept == null || job.mask() != null ? ranges : kept.sendHot(ranges);
     }
 
     /** Returns the part that the log does not have. Like {@link #readFiles}, it ends holding no memory: a wait for the store may follow. */
@@ -262,7 +270,7 @@ final class TaskRun {
             }
         }
         if (picksRows) {
-            if (kept != null) {
+            if (kept != null && job.mask() == null) {
                 kept.keepHot(wanted.minus(unread), filter);
             }
             finishPicking();
@@ -282,7 +290,7 @@ final class TaskRun {
     }
 
     private void awaitMemory(long rows, long largestBytes) {
-        memory.await(job.key() == null ? rows : rows / LOOKUP_DISCOUNT, largestBytes);
+        memory.await(job.isUrgent() ? 0 : job.key() == null ? rows : rows / LOOKUP_DISCOUNT, largestBytes);
         exchange.check();
     }
 
@@ -318,7 +326,7 @@ final class TaskRun {
         fragments = 0;
         List<StoredFile> unread = new ArrayList<>();
         for (StoredFile file : stored) {
-            if (kept == null || only != null || !kept.sendFile(file)) {
+            if (kept == null || only != null || job.mask() != null || !kept.sendFile(file, null)) {
                 unread.add(file);
             }
         }
@@ -383,7 +391,7 @@ final class TaskRun {
         RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
-        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows()) {
+        if (picksRows && !job.picksRows() && job.mask() == null && rows > tools.maxRollupRows()) {
             OptionalLong scanned = scanInEngine(files, ranges);
             if (scanned.isPresent()) {
                 return scanned.getAsLong();
@@ -392,14 +400,23 @@ final class TaskRun {
         if (rows > 0) {
             awaitMemory(rows, reads.stream().mapToLong(FileRead::rowBytes).max().orElse(0));
         }
+        RowMask mask = job.mask();
+        List<RowMask.Effect> effects = mask != null ? files.prepare((_, footer) -> mask.effectOn(footer)) : List.of();
         for (int index = 0; index < reads.size(); index++) {
+            RowMask.Effect effect = effects.isEmpty() ? null : effects.get(index);
+            if (effect != null && kept != null && only == null && kept.sendFile(stored.get(index), effect)) {
+                continue;
+            }
             try {
-                reads.get(index).run(exchange::check);
+                reads.get(index)
+                        .run(
+                                exchange::check,
+                                tools.vectors().of(stored.get(index).key(), effect));
             } catch (IOException | IndexOutOfBoundsException e) {
                 throw files.unreadable(index, e);
             }
             if (kept != null && only == null) {
-                kept.keepFile(stored.get(index), filter);
+                kept.keepFile(stored.get(index), effect, filter);
             }
         }
         finishPicking();

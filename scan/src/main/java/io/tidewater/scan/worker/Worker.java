@@ -96,6 +96,7 @@ public final class Worker implements AutoCloseable {
                 copies,
                 files,
                 rollups,
+                new DeletionVectors(node.bytesFor(MemoryShare.DELETION_VECTORS)),
                 maxRollupRows,
                 new Semaphore(Math.max(2, node.cores())),
                 new Semaphore(MAX_FETCHING_TASKS),

@@ -26,7 +26,11 @@ public enum MemoryShare {
     MIRRORS(16, Place.HEAP),
     KEPT_ROLLUPS(256, Place.HEAP),
     REPEATED_ROLLUPS(512, Place.HEAP),
-    UNSAVED_PIECES(8, Place.NATIVE);
+    UNSAVED_PIECES(8, Place.NATIVE),
+    /** On the heap, and only on a node that resolves a table's primary key. Its unsaved pieces then get that much less. */
+    RESOLVERS(16, Place.COUNTED_ELSEWHERE),
+    /** Likewise, on every node of a cluster that has a primary key or a DELETE. */
+    DELETION_VECTORS(128, Place.COUNTED_ELSEWHERE);
 
     enum Place {
         HEAP,

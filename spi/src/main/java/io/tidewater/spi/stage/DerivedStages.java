@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The progress of views and indexes on this node. Any thread may call, and nothing here blocks. */
 public interface DerivedStages {
+    /** Stands for the stage {@code resolved} where the ID of a view or index would. */
+    long RESOLVED_ID = -1;
+
     /**
      * How far one view or index has got.
      *

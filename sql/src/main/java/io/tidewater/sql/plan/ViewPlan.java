@@ -63,6 +63,11 @@ public final class ViewPlan {
         return aggregation.partials().keyCount();
     }
 
+    /** One for each partial column after the keys. */
+    public List<StateKind> states() {
+        return StateKind.allOf(aggregation.partials());
+    }
+
     /** How many of the keys are those of its GROUP BY. */
     public int groupKeyCount() {
         return aggregation.groupKeyCount();

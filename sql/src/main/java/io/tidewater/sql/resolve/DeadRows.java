@@ -14,6 +14,7 @@ import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,16 @@ import org.jspecify.annotations.Nullable;
  * The changes between two cuts are the rows that are live at just one of them.
  */
 public final class DeadRows {
+    /** Which rows a read gives. */
+    enum Wanted {
+        /** The live ones, or else the changes. */
+        LIVE,
+        /** Those that are dead at the cut, and were live or not yet written at the earlier one. */
+        NEWLY_DEAD,
+        /** All, with the sign -1 if a DELETE hides them, and otherwise 1. */
+        ALL
+    }
+
     /** The input that has the rows as they were written. */
     static final String STORED = "stored_rows";
 
@@ -50,6 +61,7 @@ public final class DeadRows {
     private final List<Column> key;
     private final List<Column> version;
     private final Cut cut;
+    private final Wanted wantedRows;
     private final @Nullable PositionRanges added;
 
     /** Those that count at the cut, and can have marked a wanted row. SQL numbers them from 1. */
@@ -63,9 +75,19 @@ public final class DeadRows {
      * @param filters no row that fails one is wanted
      */
     DeadRows(LiveScans.Start start, Cut cut, @Nullable PositionRanges added, List<ColumnFilter> filters) {
+        this(start, cut, added, filters, Wanted.LIVE);
+    }
+
+    DeadRows(
+            LiveScans.Start start,
+            Cut cut,
+            @Nullable PositionRanges added,
+            List<ColumnFilter> filters,
+            Wanted wantedRows) {
+        this.wantedRows = wantedRows;
         this.table = start.table();
         PrimaryKey primaryKey = table.primaryKey();
-        this.key = primaryKey == null ? List.of() : primaryKey.columnsIn(table.schema());
+        this.key = keyOf(table);
         this.version = primaryKey == null
                 ? List.of()
                 : primaryKey.versionIn(table.schema()).stream().toList();
@@ -81,19 +103,40 @@ public final class DeadRows {
     }
 
     private void addRelevant(List<Deletion> some, List<ColumnFilter> filters) {
-        for (Deletion deletion : some) {
-            if (deletion.lastTime() == Long.MAX_VALUE
-                    || filters.stream()
-                            .noneMatch(filter -> filter.fieldId() == table.timeFieldId()
-                                    && CutExpiry.startsAt(filter, deletion.lastTime() + 1))) {
-                deletions.add(deletion);
-            }
-        }
+        some.stream().filter(deletion -> mayHide(table, deletion, filters)).forEach(deletions::add);
+    }
+
+    /** Whether a DELETE may have hidden a row that meets the filters. */
+    public static boolean mayBeDeleted(TableDefinition table, List<ColumnFilter> filters) {
+        return table.deletions().stream().anyMatch(deletion -> mayHide(table, deletion, filters));
+    }
+
+    private static boolean mayHide(TableDefinition table, Deletion deletion, List<ColumnFilter> filters) {
+        return deletion.lastTime() == Long.MAX_VALUE
+                || filters.stream()
+                        .noneMatch(filter -> filter.fieldId() == table.timeFieldId()
+                                && CutExpiry.startsAt(filter, deletion.lastTime() + 1));
     }
 
     /** If not, rows are only ever added, which mirrors, batched reads, pieces and kept rollups all rely on. */
     public static boolean mayBeIn(TableDefinition table) {
         return !table.isAppendOnly();
+    }
+
+    /** The columns of the primary key, if there is one. Those by which files are ordered come first. */
+    public static List<Column> keyOf(TableDefinition table) {
+        PrimaryKey key = table.primaryKey();
+        return key == null
+                ? List.of()
+                : key.columnsIn(table.schema()).stream()
+                        .sorted(Comparator.comparingInt(column -> column.fieldId() == table.keyFieldId()
+                                ? 0
+                                : column.fieldId() == table.timeFieldId() ? 1 : 2))
+                        .toList();
+    }
+
+    Wanted wantedRows() {
+        return wantedRows;
     }
 
     /** Whether no wanted row can be dead. */
@@ -108,6 +151,18 @@ public final class DeadRows {
     /** If not, only an added row can change its key. */
     boolean hasNewDeletions() {
         return deletions.size() > earlierDeletions;
+    }
+
+    /** A SELECT of the keys of the {@link #STORED} rows that a new DELETE may have marked. */
+    Statement selectMarkedKeys() {
+        return Statement.of("SELECT %s FROM %s WHERE CASE %s END"
+                .formatted(
+                        namesOf(key),
+                        STORED,
+                        deletions.stream()
+                                .skip(earlierDeletions)
+                                .map(deletion -> "WHEN %s THEN true".formatted(deletion.predicate()))
+                                .collect(Collectors.joining(" "))));
     }
 
     /** Empty if the table has none. */
@@ -149,15 +204,12 @@ public final class DeadRows {
         return List.copyOf(byField.values());
     }
 
-    /** A SELECT of the live rows, or of the changes. It has all its inputs but {@link #STORED}. */
+    /** A SELECT of the wanted rows. It has all its inputs but {@link #STORED}. */
     Statement select(List<Column> wanted) {
-        String wasWritten = isWithin(0);
-        String change = "(%s)::INTEGER".formatted(isLive(List.of(), deletions.size()));
-        if (added != null) {
-            change += " - (%s AND %s)::INTEGER".formatted(wasWritten, isLive(List.of(wasWritten), earlierDeletions));
-        }
+        String change = sign();
         boolean hasBoundaries = added != null || hasDeletions();
-        String rows = hasBoundaries ? withBoundaries() : STORED;
+        // A list of positions that was read after the window would be sorted along with each row.
+        String rows = hasBoundaries ? with(isWithin(0), "was_written", withBoundaries()) : STORED;
         // DuckDB would otherwise move the test of the change down, and copy every boundary into each predicate.
         String signed =
                 hasDeletions() ? with(change, "change", withHiddenBy(rows) + BARRIER) : with(change, "change", rows);
@@ -165,6 +217,22 @@ public final class DeadRows {
                 "SELECT %s FROM %s WHERE change <> 0".formatted(items(wanted), signed) + BARRIER,
                 List.of(),
                 hasBoundaries ? Map.of(BOUNDARIES, boundaries()) : Map.of());
+    }
+
+    /** A row's sign, which is 0 if it is not wanted. */
+    private String sign() {
+        String isLive = isLive(List.of(), deletions.size());
+        String wasWritten = "was_written";
+        String wasLive = isLive(List.of(wasWritten), earlierDeletions);
+        return switch (wantedRows) {
+            case LIVE ->
+                added == null
+                        ? "(%s)::INTEGER".formatted(isLive)
+                        : "(%s)::INTEGER - (%s AND %s)::INTEGER".formatted(isLive, wasWritten, wasLive);
+            case NEWLY_DEAD -> "-(NOT (%s) AND (NOT %s OR (%s)))::INTEGER".formatted(isLive, wasWritten, wasLive);
+            case ALL ->
+                hasDeletions() ? "CASE WHEN hidden_by > %d THEN 1 ELSE -1 END".formatted(deletions.size()) : "1";
+        };
     }
 
     /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */

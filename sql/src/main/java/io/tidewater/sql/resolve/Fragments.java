@@ -1,14 +1,22 @@
 package io.tidewater.sql.resolve;
 
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a scan's fragment other rows than the stored ones. */
 final class Fragments {
@@ -30,6 +38,29 @@ final class Fragments {
         Map<String, Input> inputs = new HashMap<>(fragment.statement().inputs());
         inputs.put(fragment.inputName(), rows);
         return new Statement(fragment.statement().sql(), fragment.statement().parameters(), inputs);
+    }
+
+    /** The request's result on these rows, which have its columns. Null if that takes DuckDB. */
+    static @Nullable BatchStream inJava(ScanRequest request, List<ColumnBatch> live) {
+        List<ResultColumn> columns = Results.columnsOf(request.columns());
+        ScanRequest.Fragment fragment = request.fragment();
+        if (fragment == null) {
+            return BatchStream.of(columns, live);
+        }
+        List<ColumnBatch> given = new ArrayList<>();
+        RowFilter inJava = new RowFilter(request.columns(), request.filters(), request.columns(), given::add);
+        if ((fragment.rollup() != null && inJava.rollUp(fragment.rollup()))
+                || (fragment.top() != null && inJava.keepTop(fragment.top()))) {
+            live.forEach(inJava::add);
+            inJava.flush();
+            return BatchStream.of(
+                    Results.columnsOf(
+                            fragment.rollup() != null
+                                    ? fragment.rollup().resultColumns()
+                                    : Objects.requireNonNull(fragment.top()).columns()),
+                    given);
+        }
+        return null;
     }
 
     static String namesOf(List<Column> columns) {

@@ -2,19 +2,31 @@ package io.tidewater.sql.resolve;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.ResumedStream;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.extension.Views;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +40,16 @@ public final class LiveScans implements Scans {
     private final Scans stored;
     private final Engine engine;
     private final List<Start> starts;
+    private final @Nullable DeadLists lists;
+    private final Map<Long, Boolean> served = new ConcurrentHashMap<>();
 
+    /** Scans that find the dead rows by themselves. */
     public LiveScans(Scans stored, Engine engine, List<Start> starts) {
+        this(stored, engine, starts, null);
+    }
+
+    public LiveScans(Scans stored, Engine engine, List<Start> starts, @Nullable DeadLists lists) {
+        this.lists = lists;
         this.stored = stored;
         this.engine = engine;
         this.starts = starts;
@@ -52,27 +72,178 @@ public final class LiveScans implements Scans {
 
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
-        return scan(request, null, deadline);
-    }
-
-    /** @param candidates null to go by the request alone */
-    Result scan(ScanRequest request, ResolvingScan.@Nullable Candidates candidates, Deadline deadline) {
         if (isAsStored(request.cut(), request.only(), request.columns(), request.filters())) {
             return stored.scan(request, deadline);
         }
+        TableDefinition table = startOf(request.cut()).table;
+        // A few keys' rows are resolved sooner than the stage can be asked.
+        if (lists == null
+                || request.only() != null
+                || request.columns().contains(Column.SIGN)
+                || (table.primaryKey() != null && isLookup(table, request.filters()))) {
+            return resolve(request, null, deadline);
+        }
+        return lazily(
+                request,
+                owner -> Objects.requireNonNullElseGet(
+                        byLists(lists, request, owner, deadline),
+                        () -> inTurn(table, () -> owner.own(resolve(request, null, deadline)), deadline)));
+    }
+
+    /** Whether a read of the table is likely to find its dead rows listed. The answer stays the same, since a plan goes by it. */
+    public boolean hasLists(TableDefinition table) {
+        return served.computeIfAbsent(table.id(), _ -> lists != null && lists.isServing(table));
+    }
+
+    /** The rows that are dead at the request's cut, and were not at the cut that lacked its {@code only}. */
+    public BatchStream newlyDead(ScanRequest request, Deadline deadline) {
+        return resolve(request, DeadRows.Wanted.NEWLY_DEAD, null, deadline);
+    }
+
+    /** All rows of the request's keys. Their {@link Column#SIGN} is -1 if a DELETE hides them, and otherwise 1. */
+    public BatchStream withDeleted(ScanRequest request, Deadline deadline) {
+        return resolve(request, DeadRows.Wanted.ALL, null, deadline);
+    }
+
+    /** Null if the lists cannot help. */
+    @Nullable
+    RowMask liveRows(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
+        return lists == null ? null : lists.liveRows(startOf(cut).table, cut, filters, false, stored, deadline);
+    }
+
+    /** Null if the lists cannot help. */
+    private @Nullable BatchStream byLists(DeadLists from, ScanRequest request, LazyScan owner, Deadline deadline) {
+        TableDefinition table = startOf(request.cut()).table;
+        boolean isNarrow =
+                request.filters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
+        beforeAsking(table, owner);
+        RowMask live = from.liveRows(table, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline);
+        if (live == null) {
+            return null;
+        }
+        BatchStream rows = owner.own(stored.scan(request.with(live), deadline));
+        try {
+            return begun(rows);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE || !live.needsStore() || owner.isClosed()) {
+                throw e;
+            }
+            rows.close();
+            from.doubt(table.id(), live);
+            return null;
+        }
+    }
+
+    /** For a read that has waited for the stage in vain. Nearly all the work of resolving is done by the first row. */
+    BatchStream inTurn(TableDefinition table, Supplier<BatchStream> resolve, Deadline deadline) {
+        if (lists == null || table.primaryKey() == null) {
+            return resolve.get();
+        }
+        Runnable endTurn = lists.takeTurn(deadline);
+        try {
+            return begun(resolve.get());
+        } finally {
+            endTurn.run();
+        }
+    }
+
+    private static BatchStream begun(BatchStream rows) {
+        ColumnBatch first = rows.next();
+        return new ResumedStream(Stream.ofNullable(first).toList(), rows, first == null);
+    }
+
+    /** With a primary key, a fresh cut waits for the stage's next step. */
+    private void beforeAsking(TableDefinition table, LazyScan owner) {
+        if (table.primaryKey() != null && hasLists(table)) {
+            owner.willWait();
+        }
+    }
+
+    /** A view's live partial rows, or null if the lists cannot help. */
+    @Nullable
+    BatchStream subtract(
+            Views.Read read,
+            Supplier<BatchStream> written,
+            Function<List<ColumnFilter>, BatchStream> live,
+            LazyScan owner,
+            Deadline deadline) {
+        Views.Read current = new Views.Read(
+                startOf(read.cut()).table,
+                read.view(),
+                read.plan(),
+                read.cut(),
+                null,
+                read.keyFilters(),
+                read.rowFilters());
+        beforeAsking(current.table(), owner);
+        return lists == null ? null : lists.subtract(current, written, live, owner.owning(stored), deadline);
+    }
+
+    /**
+     * The request's fragment, on this node, of the live ones among some rows. Null if the lists cannot help.
+     *
+     * @param rows they may have more columns than are asked for
+     */
+    @Nullable
+    BatchStream overListed(ResolvingScan.Candidates rows, ScanRequest request, LazyScan owner, Deadline deadline) {
+        DeadLists from = lists;
+        beforeAsking(startOf(request.cut()).table, owner);
+        RowMask live = from == null || request.columns().contains(Column.SIGN)
+                ? null
+                : from.liveRows(
+                        startOf(request.cut()).table,
+                        request.cut(),
+                        request.filters(),
+                        true,
+                        owner.owning(stored),
+                        deadline);
+        if (from == null || live == null) {
+            return null;
+        }
+        List<Column> columns = new ArrayList<>(request.columns());
+        Stream.of(Column.PARTITION, Column.POSITION)
+                .filter(place -> request.columns().stream().noneMatch(column -> column.fieldId() == place.fieldId()))
+                .forEach(columns::add);
+        List<Column> named = columns.stream().map(DeadRows::plainlyNamed).toList();
+        Input given = new Input.Reopened(
+                Results.columnsOf(named),
+                () -> new PickedRows(
+                        Results.columnsOf(named),
+                        rows.open(columns),
+                        some -> from.pick(live, columns, some, deadline)));
+        return owner.own(engine.run(Fragments.over(given, Objects.requireNonNull(request.fragment())), deadline));
+    }
+
+    /**
+     * Finds the dead rows without any list.
+     *
+     * @param candidates null to go by the request alone
+     */
+    Result resolve(ScanRequest request, ResolvingScan.@Nullable Candidates candidates, Deadline deadline) {
+        return resolve(request, DeadRows.Wanted.LIVE, candidates, deadline);
+    }
+
+    private Result resolve(
+            ScanRequest request,
+            DeadRows.Wanted wanted,
+            ResolvingScan.@Nullable Candidates candidates,
+            Deadline deadline) {
         Start start = startOf(request.cut());
-        TableDefinition table = start.table;
-        DeadRows dead = new DeadRows(start, request.cut(), request.only(), request.filters());
-        if (table.primaryKey() == null) {
+        DeadRows dead = new DeadRows(start, request.cut(), request.only(), request.filters(), wanted);
+        if (start.table.primaryKey() == null) {
             return stored.scan(rowByRow(request, dead), deadline);
         }
-        return new ResolvingScan(
-                stored,
-                engine,
-                dead,
+        return lazily(
                 request,
-                candidates == null ? candidatesOf(request, table, dead, deadline) : candidates,
-                deadline);
+                owner -> new ResolvingScan(owner, stored, engine, dead, request, deadline)
+                        .start(
+                                candidates == null
+                                        ? candidatesOf(request, start.table, dead, deadline)
+                                        : List.of(candidates)));
+    }
+
+    private static Result lazily(ScanRequest request, Function<LazyScan, BatchStream> start) {
+        return new LazyScan(request.fragment() == null ? Results.columnsOf(request.columns()) : null, start);
     }
 
     /** For a table without a primary key: the request's fragment, on this node, of the live ones among these rows. */
@@ -92,20 +263,28 @@ public final class LiveScans implements Scans {
         throw new IllegalArgumentException("The statement does not read the table of " + cut);
     }
 
-    /** Null if a first pass would tell no more than the filters on the key do. */
-    private ResolvingScan.@Nullable Candidates candidatesOf(
+    /** None if a first pass would tell no more than the filters on the key do. */
+    private List<ResolvingScan.Candidates> candidatesOf(
             ScanRequest request, TableDefinition table, DeadRows dead, Deadline deadline) {
         List<ColumnFilter> onKey = dead.onKey(request.filters());
-        // A DELETE can take any row, however old.
-        PositionRanges only = dead.hasNewDeletions() ? null : request.only();
+        PositionRanges only = request.only();
         // A new row that fails a filter can still replace one that meets it.
         List<ColumnFilter> filters = only == null ? onStored(request.filters()) : onKey;
-
         if (only == null && (isLookup(table, onKey) || filters.size() == onKey.size())) {
-            return null;
+            return List.of();
         }
-        return columns ->
-                stored.scan(new ScanRequest(request.cut(), only, columns, filters, null, request.isLong()), deadline);
+        ResolvingScan.Candidates wanted = key ->
+                stored.scan(new ScanRequest(request.cut(), only, key, filters, null, request.isLong()), deadline);
+        if (only == null || !dead.hasNewDeletions()) {
+            return List.of(wanted);
+        }
+        // A DELETE can take any row, however old.
+        ScanRequest.Fragment marked = new ScanRequest.Fragment(DeadRows.STORED, dead.selectMarkedKeys(), null, true);
+        return List.of(
+                wanted,
+                key -> stored.scan(
+                        new ScanRequest(request.cut(), null, dead.storedColumns(key), onKey, marked, request.isLong()),
+                        deadline));
     }
 
     /** Without a primary key no row depends on another, so the work stays where the rows are. */

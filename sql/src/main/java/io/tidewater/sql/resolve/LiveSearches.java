@@ -13,6 +13,7 @@ import io.tidewater.sql.tree.SqlPrinter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +54,22 @@ public final class LiveSearches implements Searches {
                 read.filters(),
                 new ScanRequest.Fragment(
                         INPUT, summary == null ? hits : Fragments.after(hits, read.columns(), summary)));
-        if (read.table().primaryKey() == null && read.only() == null) {
-            return scans.over(columns -> storedHits(read, columns, deadline), request, deadline);
+        if (read.only() != null) {
+            // A new row that is no hit can still replace one that is.
+            return scans.resolve(request, null, deadline);
         }
-        // A new row that is no hit can still replace one that is.
-        return scans.scan(request, read.only() == null ? key -> storedHits(read, key, deadline) : null, deadline);
+        ResolvingScan.Candidates found = columns -> storedHits(read, columns, deadline);
+        return new LazyScan(
+                null,
+                owner -> Objects.requireNonNullElseGet(
+                        scans.overListed(found, request, owner, deadline),
+                        () -> scans.inTurn(
+                                read.table(),
+                                () -> owner.own(
+                                        read.table().primaryKey() == null
+                                                ? scans.over(found, request, deadline)
+                                                : scans.resolve(request, found, deadline)),
+                                deadline)));
     }
 
     @Override

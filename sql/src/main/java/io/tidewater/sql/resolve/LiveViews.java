@@ -5,12 +5,17 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.batch.ReadRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Views;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Views that count no dead row. Pieces count every row that was written, so a view that has dead ones is computed from its table. */
+/** Views that count no dead row. Pieces count every row that was written, so the dead ones are subtracted, or else the view is computed from its table. */
 public final class LiveViews implements Views {
     private static final String INPUT = "live_rows";
 
@@ -30,7 +35,30 @@ public final class LiveViews implements Views {
         }
         ScanRequest.Fragment partials =
                 new ScanRequest.Fragment(INPUT, Statement.of(read.plan().partialSql(INPUT)));
-        return scans.scan(new ScanRequest(read.cut(), read.only(), columns, read.rowFilters(), partials), deadline);
+        Function<List<ColumnFilter>, BatchStream> live = more -> scans.scan(
+                new ScanRequest(
+                        read.cut(),
+                        read.only(),
+                        columns,
+                        Stream.concat(read.rowFilters().stream(), more.stream()).toList(),
+                        partials),
+                deadline);
+        if (read.only() != null || columns.contains(Column.SIGN)) {
+            return live.apply(List.of());
+        }
+        // Totals would merge groups, which must stay apart until each has been judged.
+        Views.Read groups = new Views.Read(
+                read.table(), read.view(), read.plan(), read.cut(), null, read.keyFilters(), read.rowFilters());
+        return new LazyScan(
+                Results.columnsOf(read.plan().partialColumns()),
+                owner -> Objects.requireNonNullElseGet(
+                        scans.subtract(
+                                read,
+                                () -> owner.own(stored.partials(groups, deadline)),
+                                live.andThen(owner::own),
+                                owner,
+                                deadline),
+                        () -> owner.own(live.apply(List.of()))));
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.tidewater.sql.resolve;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.scan.RowMask;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.task.TableRead;
@@ -26,18 +28,34 @@ public final class TableReads {
         return key == null || key.fieldIds().contains(column.fieldId());
     }
 
-    /** @param scans the statement's, which know the table's definition at the cut */
+    /**
+     * @param scans the statement's, which know the table's definition at the cut
+     * @param deadline null if the read is only to be measured, and so need not wait for the lists of dead rows
+     */
     public static TableRead of(
-            LiveScans scans, Cut cut, List<Column> wanted, List<ColumnFilter> filters, @Nullable Column splitBy) {
+            LiveScans scans,
+            Cut cut,
+            List<Column> wanted,
+            List<ColumnFilter> filters,
+            @Nullable Column splitBy,
+            @Nullable Deadline deadline) {
         List<Column> needed = Stream.concat(wanted.stream(), Stream.ofNullable(splitBy))
                 .distinct()
                 .toList();
         String names =
                 wanted.stream().map(column -> Identifiers.quote(column.name())).collect(Collectors.joining(", "));
         DeadRows dead = new DeadRows(scans.startOf(cut), cut, null, filters);
-        if (dead.areNone()) {
+        RowMask mask = dead.areNone() || deadline == null ? null : scans.liveRows(cut, filters, deadline);
+        if (dead.areNone() || mask != null) {
             return new TableRead(
-                    cut, needed, filters, splitBy, "SELECT %s FROM %s".formatted(names, TableRead.ROWS), Map.of());
+                    cut,
+                    needed,
+                    filters,
+                    splitBy,
+                    "SELECT %s FROM %s".formatted(names, TableRead.ROWS),
+                    Map.of(),
+                    0,
+                    mask == null || mask.keepsAll() ? null : mask);
         }
         Statement live = dead.select(wanted);
         Map<String, Input.Batches> joined = new HashMap<>();

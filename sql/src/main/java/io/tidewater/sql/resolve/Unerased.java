@@ -95,21 +95,23 @@ public final class Unerased implements Scans, Views, Searches {
         ScanRequest.Fragment last = request.fragment();
         return scans.scan(
                 new ScanRequest(
-                        request.cut(),
-                        request.only(),
-                        columnsFor(request.cut(), request.columns(), conditions),
-                        request.filters(),
-                        last == null
-                                ? new ScanRequest.Fragment(INPUT, kept, null, true)
-                                : new ScanRequest.Fragment(
-                                        INPUT,
-                                        Fragments.after(kept, request.columns(), last),
-                                        null,
-                                        last.streams(),
-                                        null,
-                                        last.yields(),
-                                        last.enoughRows()),
-                        request.isLong()),
+                                request.cut(),
+                                request.only(),
+                                columnsFor(request.cut(), request.columns(), conditions),
+                                request.filters(),
+                                last == null
+                                        ? new ScanRequest.Fragment(INPUT, kept, null, true)
+                                        : new ScanRequest.Fragment(
+                                                INPUT,
+                                                Fragments.after(kept, request.columns(), last),
+                                                null,
+                                                last.streams(),
+                                                null,
+                                                last.yields(),
+                                                last.enoughRows()),
+                                request.isLong())
+                        .with(request.mask())
+                        .with(request.keys()),
                 deadline);
     }
 
@@ -166,7 +168,8 @@ public final class Unerased implements Scans, Views, Searches {
                     read.splitBy(),
                     read.select(),
                     read.joined(),
-                    generation);
+                    generation,
+                    read.mask());
         }
         Column splitBy = read.splitBy();
         return new TableRead(
@@ -182,7 +185,8 @@ public final class Unerased implements Scans, Views, Searches {
                                 Fragments.namesOf(read.columns()),
                                 read.select()),
                 read.joined(),
-                generation);
+                generation,
+                read.mask());
     }
 
     /**

@@ -5,6 +5,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
+import io.tidewater.sql.direct.Frame;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,9 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The same as {@link DeadRows#select}, in Java, for rows that are few and that no DELETE concerns. It saves a lookup a run of DuckDB. */
-final class Winners {
+public final class Winners {
     private final Map<Integer, Values> byField = new HashMap<>();
     private final DeadRows dead;
     private final int rowCount;
@@ -34,7 +36,25 @@ final class Winners {
         }
     }
 
-    /** The live rows, or the changes, in at most one batch. */
+    /** The winners among some rows, which have all of each key's. The lists say where the columns of the key and of the rank are. */
+    public static Frame among(Frame all, List<Integer> key, List<Integer> rank) {
+        if (all.count() < 2) {
+            return all;
+        }
+        Comparator<Integer> byKey = orderOf(key.stream().map(all.columns()::get));
+        List<Integer> sorted = Arrays.stream(all.rows(), 0, all.count())
+                .boxed()
+                .sorted(byKey.thenComparing(
+                        orderOf(rank.stream().map(all.columns()::get)).reversed()))
+                .toList();
+        int[] winners = IntStream.range(0, sorted.size())
+                .filter(index -> index == 0 || byKey.compare(sorted.get(index - 1), sorted.get(index)) != 0)
+                .map(sorted::get)
+                .toArray();
+        return new Frame(all.columns(), winners, winners.length);
+    }
+
+    /** The wanted rows, in at most one batch. */
     List<ColumnBatch> select(List<Column> wanted) {
         Comparator<Integer> byKey = orderBy(dead.key());
         List<Integer> sorted = IntStream.range(0, rowCount)
@@ -48,14 +68,17 @@ final class Winners {
         boolean replaces = false;
         for (int index = 0; index < rowCount; index++) {
             int row = sorted.get(index);
-            if (index == 0 || byKey.compare(sorted.get(index - 1), row) != 0) {
-                replaces = isNew.test(row);
-                if (replaces) {
-                    rows[count++] = row;
-                }
-            } else if (replaces && !isNew.test(row)) {
+            boolean wins = index == 0 || byKey.compare(sorted.get(index - 1), row) != 0;
+            boolean isAdded = isNew.test(row);
+            boolean isReplaced = !wins && replaces && !isAdded;
+            replaces = (wins || replaces) && isAdded;
+            boolean isWanted = switch (dead.wantedRows()) {
+                case LIVE -> isReplaced || (wins && isAdded);
+                case NEWLY_DEAD -> isReplaced || (!wins && isAdded);
+                case ALL -> true;
+            };
+            if (isWanted) {
                 rows[count++] = row;
-                replaces = false;
             }
         }
         BatchBuilder batch = new BatchBuilder(wanted);
@@ -78,11 +101,13 @@ final class Winners {
         return row -> added == null || added.contains((int) partitions[row], positions[row]);
     }
 
-    /** It is SQL's order for whole numbers and times. For other types it only puts equal values together. */
     private Comparator<Integer> orderBy(List<Column> columns) {
-        return columns.stream()
-                .map(this::valuesOf)
-                .<Comparator<Integer>>map(values -> Values.isBinary(values.type)
+        return orderOf(columns.stream().map(this::valuesOf));
+    }
+
+    /** It is SQL's order for whole numbers and times. For other types it only puts equal values together. */
+    private static Comparator<Integer> orderOf(Stream<Values> columns) {
+        return columns.<Comparator<Integer>>map(values -> Values.isBinary(values.type)
                         ? (left, right) -> values.compareSpans(values.words[left], values.words[right])
                         : Comparator.comparingLong(row -> values.words[row]))
                 .reduce(Comparator::thenComparing)

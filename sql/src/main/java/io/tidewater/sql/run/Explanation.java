@@ -49,7 +49,9 @@ final class Explanation {
         boolean isAsStored = parts != null || select.isAsStored(read);
         boolean isInPlace = indent.isEmpty() && plan.inPlace().contains(read.input());
         lines.add(indent + read.input() + ": "
-                + (parts != null ? title(parts) : isAsStored ? title(read) : titleWithDeadRows(read))
+                + (parts != null
+                        ? title(parts)
+                        : isAsStored ? title(read) : titleWithDeadRows(read, select.usesLists(read)))
                 + (isInPlace ? ", read in place" : ""));
         String inner = indent + "  ";
         List<Column> fields = switch (read) {
@@ -76,7 +78,9 @@ final class Explanation {
             lines.add(inner + "leaves out dead rows, which were replaced or deleted");
             if (read instanceof Read.Scan scan && scan.fragment() != null) {
                 lines.add(inner
-                        + (scan.table().primaryKey() == null ? "then each fragment runs: " : "then one node runs: ")
+                        + (scan.table().primaryKey() == null || select.usesLists(read)
+                                ? "then each fragment runs: "
+                                : "then one node runs: ")
                         + scan.fragment().sql());
             }
         } else if (read instanceof Read.Scan scan && scan.fragment() != null) {
@@ -141,12 +145,15 @@ final class Explanation {
         };
     }
 
-    /** Neither a view's pieces nor an index's order can be used. */
-    private static String titleWithDeadRows(Read read) {
+    /** An index's order cannot be used, and without lists neither can a view's pieces. */
+    private static String titleWithDeadRows(Read read, boolean usesLists) {
         return switch (read) {
             case Read.Search search ->
                 "search of %s in index %s"
                         .formatted(search.table().name(), search.index().name());
+            case Read.View view
+            when usesLists ->
+                "view %s, less its dead rows".formatted(view.view().definition().name());
             case Read.View view ->
                 "view %s, computed from a scan of %s"
                         .formatted(

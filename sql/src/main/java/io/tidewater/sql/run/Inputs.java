@@ -1,6 +1,7 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -135,7 +136,8 @@ final class Inputs {
         Supplier<SplitCosts> measure = () -> new SplitCosts(
                 runner,
                 scans,
-                scan -> tableRead(scan, null),
+                scan -> tableRead(scan, null, null),
+                ((LiveScans) readers.scans())::hasLists,
                 smallRows,
                 query.deadline().atMostMillis(SIZING_MILLIS));
         try {
@@ -238,19 +240,20 @@ final class Inputs {
         for (Read read : plan.reads()) {
             if (read instanceof Read.Scan scan && plan.inPlace().contains(scan.input())) {
                 requireUnexpired(scan, filters(scan));
-                local.add(scan.input(), tableRead(scan, null), Part.ALL);
+                local.add(scan.input(), tableRead(scan, null, query.deadline()), Part.ALL);
             }
         }
         return local.byName();
     }
 
-    private TableRead tableRead(Read.Scan scan, @Nullable Column splitBy) {
+    private TableRead tableRead(Read.Scan scan, @Nullable Column splitBy, @Nullable Deadline forLists) {
         TableRead read = TableReads.of(
                 (LiveScans) readers.scans(),
                 snapshot.cut(scan.table().id()),
                 scan.fields(),
                 filters(scan).filters(),
-                splitBy);
+                splitBy,
+                forLists);
         return unerased.of(read, query.deadline());
     }
 
@@ -258,7 +261,8 @@ final class Inputs {
         Split split = planned.split();
         Map<String, Column> keys = split.by().stream().collect(Collectors.toMap(Origin::input, Origin::column));
         Map<String, TableRead> reads = split.reads().stream()
-                .collect(Collectors.toMap(Read::input, scan -> tableRead(scan, keys.get(scan.input()))));
+                .collect(Collectors.toMap(
+                        Read::input, scan -> tableRead(scan, keys.get(scan.input()), query.deadline())));
         return Objects.requireNonNull(readers.splits())
                 .run(
                         new Statement(split.sql(), arguments.values(), Map.of()),
@@ -420,9 +424,14 @@ final class Inputs {
         broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
         long tableId = scan.table().id();
         ScanRequest request = requests.scan(scan, pruned, joined, snapshot.cut(tableId), snapshot.only(tableId));
-        Scans.Result result = readers.scans().scan(request.asLong(query.isLong()), query.deadline());
-        result.whenFetching(onFetching);
-        return result;
+        return mayWait(readers.scans().scan(request.asLong(query.isLong()), query.deadline()));
+    }
+
+    private <T extends BatchStream> T mayWait(T rows) {
+        if (rows instanceof Scans.Result scan) {
+            scan.whenFetching(onFetching);
+        }
+        return rows;
     }
 
     private BatchStream view(Read.View planned, Pruning.Result pruned) {
@@ -431,13 +440,13 @@ final class Inputs {
         int groups = requests.groupsWanted(planned, pruned);
         return groups > 0
                 ? FirstGroups.open(readers.views(), read, groups, query.deadline())
-                : readers.views().partials(read, query.deadline());
+                : mayWait(readers.views().partials(read, query.deadline()));
     }
 
     private BatchStream search(Read.Search search, Pruning.Result pruned) {
         long tableId = search.table().id();
         return requests.search(search, pruned, snapshot.cut(tableId), snapshot.only(tableId))
-                .map(read -> readers.searches().matches(read, query.deadline()))
+                .map(read -> mayWait(readers.searches().matches(read, query.deadline())))
                 .orElseGet(() -> new RowStream(search.columns(), Stream.empty()));
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.resolve.DeadLists;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,9 @@ public record Readers(
         Scans scans,
         Views views,
         Searches searches,
-        @Nullable Splits splits) {
+        @Nullable Splits splits,
+        @Nullable DeadLists deadLists) {
     public Readers(Supplier<Cuts> cuts, Catalog catalog, Scans scans, Views views, Searches searches) {
-        this(cuts, catalog, scans, views, searches, null);
+        this(cuts, catalog, scans, views, searches, null, null);
     }
 }

@@ -36,6 +36,7 @@ import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Source;
+import io.tidewater.sql.plan.StateKind;
 import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.plan.ViewPlan;
@@ -172,7 +173,8 @@ final class Selects {
                     engine,
                     tables.stream()
                             .map(table -> Since.startOf(query.request(), table, snapshot.cut(table.id())))
-                            .toList());
+                            .toList(),
+                    readers.deadLists());
         }
 
         private Readers ofLiveRows() {
@@ -182,7 +184,8 @@ final class Selects {
                     scans,
                     new LiveViews(unerased, scans),
                     new LiveSearches(unerased, scans),
-                    readers.splits());
+                    readers.splits(),
+                    readers.deadLists());
         }
 
         DeletePlan asDelete(DeletePlan.Subqueries subqueries) {
@@ -225,25 +228,45 @@ final class Selects {
             return scans.isAsStored(snapshot.cut(table.id()), snapshot.only(table.id()), columns, filters);
         }
 
+        /** Whether the stage {@code resolved} is likely to tell the read its dead rows. */
+        boolean usesLists(Read read) {
+            return switch (read) {
+                case Read.Scan scan ->
+                    hasLists(scan.table())
+                            && (scan.table().primaryKey() == null
+                                    || !LiveScans.isLookup(
+                                            scan.table(), inputs.filters(read).filters()));
+                case Read.View view -> hasLists(view.view().table());
+                case Read.Search search -> hasLists(search.table());
+                case Read.Internal _ -> false;
+            };
+        }
+
         boolean isLong() {
             return inputs.makeLong(plan, admission.costs())
                     || plan.reads().stream().anyMatch(this::resolvesManyRows);
         }
 
-        /** Neither pieces nor a limit make a read short if its table has dead rows. */
+        /** Neither pieces nor a limit make a read short if it must find dead rows by itself, or cannot subtract them. */
         private boolean resolvesManyRows(Read read) {
             return switch (read) {
                 case Read.Scan scan
-                when DeadRows.mayBeIn(scan.table()) ->
+                when DeadRows.mayBeIn(scan.table()) && !hasLists(scan.table()) ->
                     leavesManyRows(scan.table(), inputs.filters(read).filters());
                 case Read.View view
-                when DeadRows.mayBeIn(view.view().table()) ->
+                when DeadRows.mayBeIn(view.view().table())
+                        && !(hasLists(view.view().table())
+                                && view.view().plan().states().stream().allMatch(StateKind::subtracts)) ->
                     leavesManyRows(
                             view.view().table(),
                             Pruning.rowFilters(
                                     view.view().plan(), inputs.filters(read).filters()));
                 default -> false;
             };
+        }
+
+        private boolean hasLists(TableDefinition table) {
+            return snapshot.only(table.id()) == null && scans.hasLists(table);
         }
 
         private boolean leavesManyRows(TableDefinition table, List<ColumnFilter> filters) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses one run's splits and their parts, by the sizes of its tables. No answer depends on these figures. */
@@ -60,6 +61,7 @@ final class SplitCosts implements Alternatives.Costs {
     private final Splits splits;
     private final Map<String, Read.Scan> scans;
     private final Function<Read.Scan, TableRead> reads;
+    private final Predicate<TableDefinition> hasLists;
     private final long smallRows;
     private final Deadline deadline;
     private final int nodeCount;
@@ -72,11 +74,13 @@ final class SplitCosts implements Alternatives.Costs {
             Splits splits,
             Map<String, Read.Scan> scans,
             Function<Read.Scan, TableRead> reads,
+            Predicate<TableDefinition> hasLists,
             long smallRows,
             Deadline deadline) {
         this.splits = splits;
         this.scans = scans;
         this.reads = reads;
+        this.hasLists = hasLists;
         this.smallRows = Math.max(1, smallRows);
         this.deadline = deadline;
         nodeCount = splits.nodes().size();
@@ -172,9 +176,9 @@ final class SplitCosts implements Alternatives.Costs {
                         && spreadOf(largest).hasMoreValuesThan(smallRows));
     }
 
-    /** The rows of a table with a primary key come to the coordinator before its fragment runs. */
-    private static boolean isSummedUp(Read.Scan scan) {
-        return !scan.givesRows() && scan.table().primaryKey() == null;
+    /** Unless their dead rows are listed, the rows of a table with a primary key come to the coordinator before its fragment runs. */
+    private boolean isSummedUp(Read.Scan scan) {
+        return !scan.givesRows() && (scan.table().primaryKey() == null || hasLists.test(scan.table()));
     }
 
     private boolean isSortedBy(Origin by) {

@@ -1,0 +1,313 @@
+package io.tidewater.derived.resolved;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.columns.filter.PositionLookup;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.read.Concatenation;
+import io.tidewater.derived.read.OldRows;
+import io.tidewater.derived.view.Buckets;
+import io.tidewater.derived.view.ViewKind;
+import io.tidewater.derived.view.ViewReads;
+import io.tidewater.scan.OpenLists;
+import io.tidewater.scan.RowList;
+import io.tidewater.scan.RowMask;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.Erasure;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.resolve.DeadLists;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives reads their dead rows: it asks the table's resolver, and looks up whatever that has not listed. */
+public final class ListedReads implements DeadLists {
+    /** Lists that are not in the store go to every task of a scan. */
+    private static final long MAX_SENT_BYTES = 16 << 20;
+
+    private static final long POLL_MILLIS = 100;
+    /** A resolver's node counts as down once it has been silent for this long. */
+    private static final long SILENT_MILLIS = 1_000;
+    /** In a table of more rows, a read waits this long for a resolver that is moving or failing. Doing without it would take longer. */
+    private static final long FEW_ROWS = 1_000_000;
+
+    private static final long FAILOVER_MILLIS = 5_000;
+
+    private final Neighbours parts;
+    private final ViewReads views;
+    /** The tables whose resolvers did not answer this node's last question. */
+    private final Cache<Long, Boolean> unanswered = Caches.ofCount(10_000);
+
+    /** By table, about how many rows its resolver has gone through. */
+    private final Cache<Long, Long> sizes = Caches.ofCount(10_000);
+
+    private final Semaphore resolving;
+    private final Semaphore lookingUp;
+    private final LongAdder answered;
+    private final LongAdder declined;
+    private final LongAdder gaps;
+    private final LongAdder recomputed;
+
+    public ListedReads(Neighbours parts, ViewReads views) {
+        this.parts = parts;
+        this.views = views;
+        resolving = new Semaphore(Math.max(2, parts.node().cores() / 2), true);
+        lookingUp = new Semaphore(Math.max(2, parts.node().cores() / 2), true);
+        Metrics metrics = parts.node().metrics();
+        answered = metrics.counter("resolved_reads_total", "Questions about dead rows that a resolver answered");
+        declined = metrics.counter(
+                "resolved_reads_declined_total", "Those that it did not, so that the read resolved its rows by itself");
+        gaps = metrics.counter("resolved_read_lookups_total", "Reads that looked up dead rows which were not listed");
+        recomputed = metrics.counter(
+                "resolved_recomputed_groups_total",
+                "Groups of views that were computed from rows, since their dead rows could not be subtracted");
+    }
+
+    @Override
+    public Runnable takeTurn(Deadline deadline) {
+        deadline.acquire(resolving, "other reads were resolving primary keys");
+        return resolving::release;
+    }
+
+    @Override
+    public boolean isServing(TableDefinition table) {
+        return !table.isErasing() && unanswered.getIfPresent(table.id()) == null;
+    }
+
+    @Override
+    public @Nullable RowMask liveRows(
+            TableDefinition table,
+            Cut cut,
+            List<ColumnFilter> filters,
+            boolean isNarrow,
+            Scans stored,
+            Deadline deadline) {
+        ResolverProtocol.Answer answer = ask(table, cut, filters, 0, null, true, deadline);
+        Unlisted unlisted = answer == null ? null : lookUp(table, cut, filters, answer, isNarrow, stored, deadline);
+        return answer == null || unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
+    }
+
+    @Override
+    public @Nullable BatchStream subtract(
+            Views.Read read,
+            Supplier<BatchStream> written,
+            Function<List<ColumnFilter>, BatchStream> live,
+            Scans stored,
+            Deadline deadline) {
+        Buckets buckets = views.bucketsOf(read);
+        if (buckets == null || !Subtraction.takes(read.plan())) {
+            return null;
+        }
+        TableDefinition table = read.table();
+        OldRows old = buckets.beforeFloor();
+        ResolverProtocol.Answer answer = ask(
+                table,
+                read.cut(),
+                read.rowFilters(),
+                ViewKind.storageId(read.view()),
+                buckets.selection(),
+                old != null,
+                deadline);
+        if (answer == null || answer.partials() == null) {
+            return null;
+        }
+        Unlisted unlisted = lookUp(table, read.cut(), read.rowFilters(), answer, false, stored, deadline);
+        RowMask mask = unlisted == null ? null : usable(unlisted.liveRows(answer.lists()));
+        if (unlisted == null || mask == null) {
+            return null;
+        }
+        Subtraction result =
+                new Subtraction(read.plan(), written, keys -> live.apply(buckets.rowFilters(keys)), recomputed);
+        List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
+        List<ColumnBatch> listed = answer.partials();
+        RowMask onlyUnlisted = unlisted.deadRowsBeyond(answer.lists());
+        // The pieces have left out the buckets that start before a retention floor.
+        try (BatchStream dead = new Concatenation(columns)
+                .add(() -> BatchStream.of(columns, listed))
+                .add(() -> unlisted.dead().isEmpty()
+                        ? null
+                        : stored.scan(
+                                buckets.scan(false, null, unlisted.times().filters(table, read.rowFilters()))
+                                        .with(onlyUnlisted),
+                                deadline))
+                .add(() -> old == null
+                        ? null
+                        : stored.scan(
+                                buckets.scan(true, old.ranges(), old.filters()).with(mask.inverted()), deadline))) {
+            return result.takeAway(dead) ? result : null;
+        } catch (TidewaterException e) {
+            // The view may fail on a dead row, and on no live one.
+            if (QueryErrors.isDueToSql(e) || (e.code() == ErrorCode.UNAVAILABLE && mask.needsStore())) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public List<ColumnBatch> pick(RowMask mask, List<Column> columns, List<ColumnBatch> rows, Deadline deadline) {
+        List<Integer> fieldIds = columns.stream().map(Column::fieldId).toList();
+        BatchBuilder picked = new BatchBuilder(columns);
+        try (OpenLists lists = new OpenLists(parts.cache(), deadline)) {
+            PositionLookup kept = lists.open(mask);
+            for (ColumnBatch batch : rows) {
+                ColumnVector partitions = batch.column(fieldIds.indexOf(Column.PARTITION.fieldId()));
+                ColumnVector positions = batch.column(fieldIds.indexOf(Column.POSITION.fieldId()));
+                for (int from = 0, to; from < batch.rowCount(); from = to + 1) {
+                    to = from;
+                    while (to < batch.rowCount() && kept.contains(partitions.intAt(to), positions.longAt(to))) {
+                        to++;
+                    }
+                    for (int index = 0; to > from && index < columns.size(); index++) {
+                        picked.column(index).addRows(batch.column(index), from, to);
+                    }
+                }
+            }
+        }
+        return picked.rowCount() == 0 ? List.of() : List.of(picked.build());
+    }
+
+    @Override
+    public void doubt(long tableId, RowMask mask) {
+        parts.cluster()
+                .state()
+                .findLiveTable(tableId)
+                .ifPresent(table -> parts.node()
+                        .peers()
+                        .send(
+                                table.committer(),
+                                ResolverProtocol.DOUBT,
+                                new ResolverProtocol.Doubt(
+                                        ResolverService.idOf(table.definition()),
+                                        mask.listed().stream()
+                                                .flatMap(list -> Stream.ofNullable(list.key()))
+                                                .toList())));
+    }
+
+    private ResolverProtocol.@Nullable Answer ask(
+            TableDefinition table,
+            Cut cut,
+            List<ColumnFilter> filters,
+            long viewId,
+            @Nullable Selection selection,
+            boolean wantsLists,
+            Deadline deadline) {
+        // A row that lost to an erased one wins again, and the lists know that only once the files have been rewritten.
+        if (table.erasures().pending().stream()
+                .map(Erasure::footprint)
+                .anyMatch(erased -> !erased.rows().isEmpty()
+                        && new Times(erased.firstTime(), erased.lastTime()).overlaps(Times.of(table, filters)))) {
+            return null;
+        }
+        Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);
+        Boundary wanted = Boundary.of(table, cut);
+        ResolverProtocol.Question question = new ResolverProtocol.Question(
+                ResolverService.idOf(table),
+                wanted,
+                Times.of(table, filters),
+                viewId,
+                selection,
+                wantsLists,
+                patience.remainingMillis());
+        for (Deadline failover = patience.atMostMillis(FAILOVER_MILLIS); ; Threads.backOff(POLL_MILLIS)) {
+            ResolverProtocol.Answer answer = call(question, patience);
+            if (answer != null) {
+                unanswered.invalidate(table.id());
+                sizes.put(table.id(), answer.weight());
+                answered.increment();
+                return answer;
+            }
+            if (failover.hasPassed()
+                    || parts.store().isSlow()
+                    || Objects.requireNonNullElse(sizes.getIfPresent(table.id()), 0L) <= FEW_ROWS) {
+                unanswered.put(table.id(), true);
+                declined.increment();
+                return null;
+            }
+        }
+    }
+
+    /** It waits for a resolver that is merely slow, since reads that did its work again would keep it slow. */
+    private ResolverProtocol.@Nullable Answer call(ResolverProtocol.Question question, Deadline patience) {
+        Peers peers = parts.node().peers();
+        String resolver =
+                parts.cluster().state().table(question.stage().tableId()).committer();
+        CompletableFuture<ResolverProtocol.Answer> answer =
+                peers.call(resolver, ResolverProtocol.DEAD_ROWS, question, patience.remainingMillis());
+        Deadline ifStoreIsSlow = Deadline.afterMillis(SILENT_MILLIS);
+        while (true) {
+            try {
+                return patience.atMostMillis(5 * POLL_MILLIS).await(answer);
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.TIMEOUT
+                        || answer.isCompletedExceptionally()
+                        || patience.hasPassed()
+                        || (ifStoreIsSlow.hasPassed() && parts.store().isSlow())
+                        || (!resolver.equals(parts.node().nodeId()) && peers.silentMillis(resolver) > SILENT_MILLIS)) {
+                    return null;
+                }
+            }
+        }
+    }
+
+    private @Nullable Unlisted lookUp(
+            TableDefinition table,
+            Cut cut,
+            List<ColumnFilter> filters,
+            ResolverProtocol.Answer answer,
+            boolean isNarrow,
+            Scans stored,
+            Deadline deadline) {
+        boolean hasGap = answer.gap() != null;
+        if (hasGap) {
+            gaps.increment();
+            deadline.acquire(lookingUp, "other reads were looking up dead rows");
+        }
+        try {
+            return Unlisted.find(
+                    table,
+                    cut,
+                    filters,
+                    answer.gap(),
+                    answer.floorMicros(),
+                    isNarrow,
+                    stored,
+                    parts.engine(),
+                    deadline);
+        } finally {
+            lookingUp.release(hasGap ? 1 : 0);
+        }
+    }
+
+    private @Nullable RowMask usable(RowMask mask) {
+        long sentBytes = Stream.concat(mask.listed().stream(), mask.spared().stream())
+                .filter(list -> list.bytes() != null)
+                .mapToLong(RowList::sizeBytes)
+                .sum();
+        return sentBytes > MAX_SENT_BYTES || (mask.needsStore() && parts.store().isKnownDown()) ? null : mask;
+    }
+}

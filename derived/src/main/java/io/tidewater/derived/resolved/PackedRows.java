@@ -1,0 +1,105 @@
+package io.tidewater.derived.resolved;
+
+import io.tidewater.columns.filter.KeyFilter;
+import java.util.Arrays;
+
+/**
+ * Rows side by side in one array, each known by where it starts. One thread at a time changes it.
+ *
+ * <pre>
+ * head | position | version | time, and the other words of the key | the words of its other values
+ * </pre>
+ *
+ * The head has the row's length, its key's length, its partition, and whether a DELETE hides it. {@link RowPacker} makes the rest.
+ */
+final class PackedRows {
+    static final int POSITION = 1;
+    static final int VERSION = 2;
+    static final int TIME = 3;
+
+    /** Enough for a row of 64 MiB. */
+    private static final int LENGTH_BITS = 23;
+
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+
+    long[] words = new long[0];
+    int end;
+
+    static long head(int length, int keyLength, int partition, boolean isHidden) {
+        return length
+                | (long) keyLength << LENGTH_BITS
+                | (long) partition << (2 * LENGTH_BITS)
+                | (isHidden ? Long.MIN_VALUE : 0);
+    }
+
+    int length(int row) {
+        return (int) words[row] & LENGTH_MASK;
+    }
+
+    int partition(int row) {
+        return (int) ((words[row] & Long.MAX_VALUE) >>> (2 * LENGTH_BITS));
+    }
+
+    boolean isHidden(int row) {
+        return words[row] < 0;
+    }
+
+    long position(int row) {
+        return words[row + POSITION];
+    }
+
+    long time(int row) {
+        return words[row + TIME];
+    }
+
+    boolean isWithin(int row, long[] positions) {
+        return position(row) <= positions[partition(row)];
+    }
+
+    long hash(int row) {
+        long hash = 0;
+        for (int word = row + TIME, keyEnd = keyEnd(row); word < keyEnd; word++) {
+            hash = KeyFilter.mix(hash, words[word]);
+        }
+        return hash;
+    }
+
+    boolean hasKeyOf(int row, PackedRows others, int other) {
+        return Arrays.equals(words, row + TIME, keyEnd(row), others.words, other + TIME, others.keyEnd(other));
+    }
+
+    /** Above 0 if this row outranks the other, and 0 only if it is the same row. */
+    int compareRank(int row, PackedRows others, int other) {
+        int order = Long.compare(words[row + VERSION], others.words[other + VERSION]);
+        order = order != 0 ? order : Integer.compare(partition(row), others.partition(other));
+        return order != 0 ? order : Long.compare(position(row), others.position(other));
+    }
+
+    /** Returns where the copy starts. */
+    int add(PackedRows others, int other) {
+        int length = others.length(other);
+        reserve(length);
+        System.arraycopy(others.words, other, words, end, length);
+        end += length;
+        return end - length;
+    }
+
+    void reserve(int count) {
+        if (words.length - end < count) {
+            words = Arrays.copyOf(words, Math.max(end + count, end + end / 2));
+        }
+    }
+
+    PackedRows trim() {
+        words = Arrays.copyOf(words, end);
+        return this;
+    }
+
+    long sizeBytes() {
+        return (long) Long.BYTES * words.length;
+    }
+
+    private int keyEnd(int row) {
+        return row + TIME + ((int) (words[row] >>> LENGTH_BITS) & LENGTH_MASK);
+    }
+}

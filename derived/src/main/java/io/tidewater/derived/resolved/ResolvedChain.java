@@ -1,0 +1,180 @@
+package io.tidewater.derived.resolved;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.piece.Piece;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A resolver's pieces: the saved ones and then the others, each starting where the last one ends. Any thread may call. */
+final class ResolvedChain implements AutoCloseable {
+    private static final int MIN_MERGED = 8;
+    private static final int MAX_MERGED = 32;
+
+    /** Pieces whose partials stay readable until this is closed. */
+    final class Held implements AutoCloseable {
+        final List<ResolvedPiece> pieces;
+        /** How their contested rows are packed. */
+        final @Nullable RowPacker packer = ResolvedChain.this.packer;
+
+        private final boolean isClaim;
+
+        private Held(List<ResolvedPiece> pieces, boolean isClaim) {
+            this.pieces = List.copyOf(pieces);
+            this.isClaim = isClaim;
+            pieces.stream().flatMap(ResolvedPiece::unsavedPartials).forEach(Piece::retain);
+        }
+
+        @Override
+        public void close() {
+            if (isClaim) {
+                synchronized (ResolvedChain.this) {
+                    pieces.forEach(piece -> claimed.remove(piece.to()));
+                }
+            }
+            release(pieces);
+        }
+    }
+
+    private final List<ResolvedPiece> all;
+    /** The ends of the pieces that some task is about to replace. */
+    private final Set<Boundary> claimed = new HashSet<>();
+
+    private Boundary end;
+    private @Nullable RowPacker packer;
+    private boolean isClosed;
+
+    ResolvedChain(Boundary start, List<ResolvedPiece> saved) {
+        all = new ArrayList<>(saved);
+        end = saved.isEmpty() ? start : saved.getLast().to();
+    }
+
+    synchronized Boundary end() {
+        return end;
+    }
+
+    /** Up to here, every dead row is listed. */
+    synchronized Optional<Boundary> watermark() {
+        return all.stream()
+                .takeWhile(piece -> piece.summary().unresolved().isEmpty())
+                .map(ResolvedPiece::to)
+                .filter(boundary -> !boundary.splitsBatches())
+                .reduce((_, later) -> later);
+    }
+
+    /** Their partials may be freed at any time. */
+    synchronized List<ResolvedPiece> pieces() {
+        return List.copyOf(all);
+    }
+
+    synchronized Held hold() {
+        requireOpen();
+        return new Held(all, false);
+    }
+
+    synchronized void requireOpen() {
+        if (isClosed) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The resolver has stopped");
+        }
+    }
+
+    synchronized void packAs(RowPacker next) {
+        if (!next.equals(packer)) {
+            packer = next;
+            all.replaceAll(ResolvedPiece::withoutContested);
+        }
+    }
+
+    /** It takes over the piece's partials. The oldest pieces lose their contested rows if those are too many. */
+    synchronized void append(ResolvedPiece piece, long maxContestedBytes) {
+        if (isClosed) {
+            release(List.of(piece));
+            return;
+        }
+        all.add(piece);
+        end = piece.to();
+        long bytes = 0;
+        for (int index = all.size() - 1; index >= 0 && !all.get(index).isSaved(); index--) {
+            bytes += all.get(index).contested().stream()
+                    .mapToLong(PackedRows::sizeBytes)
+                    .sum();
+            if (bytes > maxContestedBytes) {
+                all.set(index, all.get(index).withoutContested());
+            }
+        }
+    }
+
+    /**
+     * Takes some pieces that follow one another, which no other task then replaces. It may be none.
+     *
+     * @param choose picks them from a run of free pieces that are all saved or all unsaved. It is offered each such run in turn
+     */
+    synchronized Held claim(UnaryOperator<List<ResolvedPiece>> choose) {
+        List<ResolvedPiece> chosen = List.of();
+        for (int from = 0, to; from < all.size() && chosen.isEmpty(); from = Math.max(to, from + 1)) {
+            to = from;
+            while (to < all.size()
+                    && !claimed.contains(all.get(to).to())
+                    && all.get(to).isSaved() == all.get(from).isSaved()) {
+                to++;
+            }
+            chosen = to == from ? chosen : choose.apply(all.subList(from, to));
+        }
+        chosen.forEach(piece -> claimed.add(piece.to()));
+        return new Held(chosen, true);
+    }
+
+    /** It takes over the new piece's partials. */
+    synchronized void replace(Held claim, ResolvedPiece piece) {
+        if (isClosed) {
+            release(List.of(piece));
+            return;
+        }
+        int first = all.stream()
+                .map(ResolvedPiece::to)
+                .toList()
+                .indexOf(claim.pieces.getFirst().to());
+        List<ResolvedPiece> old = all.subList(first, first + claim.pieces.size());
+        // Contested rows that were dropped meanwhile must not come back, as they may be packed in another way.
+        boolean areKept = old.stream().mapToInt(each -> each.contested().size()).sum()
+                == piece.contested().size();
+        release(old);
+        old.clear();
+        old.add(areKept ? piece : piece.withoutContested());
+    }
+
+    /** Some of the run that are worth merging, since none outweighs the others. So each row is merged only a few times. */
+    static List<ResolvedPiece> alike(List<ResolvedPiece> run, long maxListBytes) {
+        for (int from = 0; from + MIN_MERGED <= run.size(); from++) {
+            long weight = 0;
+            long heaviest = 0;
+            long bytes = 0;
+            for (int to = from; to < Math.min(run.size(), from + MAX_MERGED); ) {
+                ResolvedPiece.Summary next = run.get(to++).summary();
+                weight += next.weight();
+                heaviest = Math.max(heaviest, next.weight());
+                bytes += next.dead().sizeBytes();
+                if (to - from >= MIN_MERGED && 3 * heaviest <= weight && bytes <= maxListBytes) {
+                    return run.subList(from, to);
+                }
+            }
+        }
+        return List.of();
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        release(all);
+        all.clear();
+    }
+
+    private static void release(List<ResolvedPiece> pieces) {
+        pieces.stream().flatMap(ResolvedPiece::unsavedPartials).forEach(Piece::close);
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidewater.scan;
+
+import io.tidewater.columns.parquet.Footer;
+import io.tidewater.columns.vector.Extent;
+import java.util.List;
+
+/**
+ * Which of a table's rows a scan reads, by their positions: a deletion vector, or its opposite.
+ *
+ * @param timeFieldId that of the table
+ * @param spared rows that count as not listed
+ * @param keepsListed whether the listed rows are the only ones that are read, or the only ones that are not
+ */
+public record RowMask(int timeFieldId, List<RowList> listed, List<RowList> spared, boolean keepsListed) {
+    public static RowMask only(int timeFieldId, List<RowList> listed) {
+        return new RowMask(timeFieldId, listed, List.of(), true);
+    }
+
+    public RowMask inverted() {
+        return new RowMask(timeFieldId, listed, spared, !keepsListed);
+    }
+
+    /** All that decides which rows of one file a mask keeps. */
+    public record Effect(List<Long> listedIds, List<Long> sparedIds, boolean keepsListed) {
+        public boolean keepsAll() {
+            return listedIds.isEmpty() && !keepsListed;
+        }
+    }
+
+    public Effect effectOn(Footer file) {
+        Extent times = file.extentOf(timeFieldId);
+        return new Effect(idsFor(listed, times), idsFor(spared, times), keepsListed);
+    }
+
+    private static List<Long> idsFor(List<RowList> lists, Extent times) {
+        return lists.stream()
+                .filter(list -> list.mayList(times))
+                .map(RowList::id)
+                .toList();
+    }
+
+    public boolean keepsAll() {
+        return listed.isEmpty() && !keepsListed;
+    }
+
+    public boolean needsStore() {
+        return listed.stream().anyMatch(list -> list.bytes() == null);
+    }
+}

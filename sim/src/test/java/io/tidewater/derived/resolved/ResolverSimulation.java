@@ -1,0 +1,243 @@
+package io.tidewater.derived.resolved;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.columns.filter.PositionLookup;
+import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.OpenLists;
+import io.tidewater.scan.RowList;
+import io.tidewater.scan.RowMask;
+import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the real steps, chain and reads of the stage {@code resolved} through random writes, failures, merges, failovers and retention,
+ * with far too little memory. At random cuts, the rows that scans keep and those that views subtract must be the definition's. DELETEs
+ * need DuckDB, which is outside the simulation.
+ */
+final class ResolverSimulation {
+    private static final int EVENTS = 300;
+    private static final Deadline NEVER = Deadline.afterMillis(Integer.MAX_VALUE);
+
+    private final SplittableRandom random;
+    private final SimTable table;
+    private final TableDefinition definition;
+    private final Column note;
+    private final RowPacker packer;
+    private final Budget budget;
+    private ResolvedChain chain;
+    private @Nullable Stepper stepper;
+    private long now = 30;
+
+    ResolverSimulation(long seed) {
+        random = new SplittableRandom(seed);
+        table = new SimTable(random.nextBoolean() ? "TEXT" : "BIGINT");
+        definition = table.definition;
+        note = definition.schema().columns().getLast();
+        packer = RowPacker.of(definition, Set.of(note.fieldId()));
+        budget = Budget.of(1L << random.nextInt(13, 19));
+        chain = new ResolvedChain(Boundary.startOf(definition), List.of());
+    }
+
+    /** The arguments are the first seed and how many to run. */
+    static void main(String[] arguments) {
+        long first = Long.parseLong(arguments[0]);
+        for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
+            try {
+                new ResolverSimulation(seed).run();
+            } catch (AssertionError | RuntimeException e) {
+                System.out.println("seed %d: %s".formatted(seed, e.toString().replace('\n', ' ')));
+                System.exit(1);
+            }
+        }
+        System.out.println("all seeds passed");
+    }
+
+    void run() {
+        for (int event = 0; event < EVENTS; event++) {
+            switch (random.nextInt(40)) {
+                case 0 -> table.beginEpoch(random.nextInt(SimTable.PARTITIONS));
+                case 1 -> failOver();
+                case 2 -> raiseFloor();
+                case 3, 4, 5 -> rewrite();
+                case 6, 7, 8, 9, 10, 11, 12 -> step();
+                case 13, 14, 15, 16, 17 -> read();
+                default -> write();
+            }
+        }
+    }
+
+    private void write() {
+        now += random.nextInt(8) == 0 ? 1 : 0;
+        long time = now - random.nextInt(random.nextInt(8) == 0 ? 30 : 3);
+        table.write(
+                random.nextInt(SimTable.PARTITIONS),
+                random.nextInt(4),
+                time,
+                random.nextInt(3),
+                random.nextInt(5) == 0 ? null : "é".repeat(random.nextInt(10)));
+    }
+
+    private void raiseFloor() {
+        if (random.nextInt(4) == 0) {
+            table.floors = table.floors.plus(
+                    Floors.of(now - random.nextInt(10), table.cut().positions()));
+        }
+    }
+
+    private void step() {
+        Boundary from = chain.end();
+        Boundary to = Boundary.of(definition, table.cut());
+        if (from.covers(to)) {
+            return;
+        }
+        to = random.nextInt(4) == 0 ? from.toward(to, definition, 5) : to;
+        Stepper current = stepper;
+        stepper = null;
+        table.fails = () -> random.nextInt(50) == 0;
+        try {
+            if (current == null) {
+                current = new Stepper(packer, table, null, someRecentTimes());
+                if (!current.seed(definition, to.cut().withPositions(from.positions()), budget, NEVER)) {
+                    return;
+                }
+            }
+            Stepper.Step step = current.take(
+                    definition, from, to, random.nextInt(10) == 0 ? Times.NONE : someRecentTimes(), budget, NEVER);
+            chain.append(
+                    step == null
+                            ? ResolvedPiece.unresolved(from, to, 1, Times.ALL)
+                            : ResolvedPiece.of(from, to, step, Map.of()),
+                    budget.contestedBytes());
+            stepper = step == null ? null : current;
+        } catch (TidewaterException e) {
+            assertThat(e).hasMessageContaining("A node is down");
+        } finally {
+            table.fails = () -> false;
+        }
+    }
+
+    /** Merges some pieces, after looking up none, some or all of what they have left unresolved. */
+    private void rewrite() {
+        try (ResolvedChain.Held claim = chain.claim(run -> run.stream()
+                .skip(random.nextInt(run.size() + 1))
+                .limit(random.nextInt(1, 4))
+                .toList())) {
+            List<ResolvedPiece> run = claim.pieces;
+            if (run.isEmpty()) {
+                return;
+            }
+            Times settled = random.nextInt(3) == 0 ? Times.NONE : someRecentTimes();
+            Gap gap = new Gap(
+                    run.getFirst().from(),
+                    run.getLast().to(),
+                    ResolvedPiece.span(run, piece -> piece.summary().unresolved())
+                            .intersect(settled));
+            Gap.Found found = new Gap.Found();
+            if (!gap.times().isEmpty()) {
+                gap.slices(definition, 3, 4)
+                        .forEach(slice -> slice.find(definition, table.floors, List.of(), table, null, found, NEVER));
+            }
+            run.forEach(piece -> found.rows.addAll(open(piece.summary().dead())));
+            chain.replace(
+                    claim, ResolvedPiece.merge(run, found.rows.build(), found.times, settled, table.floors.highest()));
+        }
+    }
+
+    /** Another node goes on from the first few pieces, by way of a manifest. */
+    private void failOver() {
+        List<ResolvedPiece> saved = chain.pieces().stream()
+                .limit(Math.max(0, chain.pieces().size() - random.nextInt(4)))
+                .map(piece -> ResolvedPiece.saved(piece.from(), piece.summary(), Map.of()))
+                .toList();
+        ResolvedManifest manifest = ResolvedManifest.parse(
+                        ResolvedManifest.of(History.NONE.id(), saved).toBytes())
+                .orElseThrow();
+        chain = new ResolvedChain(Boundary.startOf(definition), manifest.chain(definition, History.NONE, Set.of()));
+        assertThat(chain.pieces()).hasSameSizeAs(saved);
+        stepper = null;
+    }
+
+    private void read() {
+        List<SimTable.Row> rows =
+                table.within(chain.end().cut().withFloors(Floors.NONE)).toList();
+        long[] positions = new long[SimTable.PARTITIONS];
+        int reach = random.nextBoolean() ? 15 : rows.size() + 1;
+        Arrays.setAll(
+                positions,
+                partition -> rows.stream()
+                        .limit(Math.max(0, rows.size() - random.nextInt(reach)))
+                        .filter(row -> row.partition() == partition)
+                        .mapToLong(SimTable.Row::position)
+                        .max()
+                        .orElse(0));
+        Cut cut = table.cut().withPositions(positions);
+        Times times = someRecentTimes().intersect(Times.before(now + 3 - random.nextInt(6)));
+        if (times.isEmpty()) {
+            return;
+        }
+        List<ColumnFilter> filters = times.filters(definition, List.of());
+        DeadAtCut known = DeadAtCut.of(chain.pieces(), Boundary.of(definition, cut), Times.of(definition, filters));
+        Unlisted unlisted =
+                Unlisted.find(definition, cut, filters, known.gap(), known.floorMicros(), false, table, null, NEVER);
+        PositionLookup kept = open(unlisted.liveRows(known.lists()));
+        List<PositionLookup> subtracted = Stream.concat(
+                        known.lists().stream().map(list -> RowMask.only(definition.timeFieldId(), List.of(list))),
+                        Stream.of(unlisted.deadRowsBeyond(known.lists())))
+                .map(ResolverSimulation::open)
+                .toList();
+        Set<SimTable.Row> live = table.liveAt(cut);
+        for (SimTable.Row row :
+                table.within(cut).filter(row -> times.contains(row.time())).toList()) {
+            long count = subtracted.stream()
+                    .filter(list -> list.contains(row.partition(), row.position()))
+                    .count();
+            if (kept.contains(row.partition(), row.position()) != live.contains(row)) {
+                throw new AssertionError("A scan at %s is wrong about %s".formatted(cut, row));
+            } else if (row.time() >= cut.floors().highest() && count != (live.contains(row) ? 0 : 1)) {
+                throw new AssertionError("A view at %s subtracts %s %d times".formatted(cut, row, count));
+            }
+        }
+        for (SimTable.Row row : table.rows) {
+            if (row.position() > cut.position(row.partition())
+                    && subtracted.stream().anyMatch(list -> list.contains(row.partition(), row.position()))) {
+                throw new AssertionError("A view at %s subtracts the later %s".formatted(cut, row));
+            }
+        }
+        ColumnBatch values = packer.unpack(known.rest().dead, List.of(Column.PARTITION, Column.POSITION, note));
+        for (int index = 0; index < values.rowCount(); index++) {
+            int dead = index;
+            assertThat(rows)
+                    .anyMatch(row -> row.partition() == values.column(0).intAt(dead)
+                            && row.position() == values.column(1).longAt(dead)
+                            && Objects.equals(row.note(), values.column(2).valueAt(dead)));
+        }
+    }
+
+    private Times someRecentTimes() {
+        return random.nextBoolean() ? Times.ALL : Times.from(now - random.nextInt(12));
+    }
+
+    private static PositionLookup open(RowMask mask) {
+        return new OpenLists(null, NEVER).open(mask);
+    }
+
+    private static PositionSet open(RowList list) {
+        return new OpenLists(null, NEVER).open(list);
+    }
+}
