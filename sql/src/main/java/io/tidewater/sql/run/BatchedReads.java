@@ -18,6 +18,8 @@ import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.resolve.KeyLookup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,9 @@ public final class BatchedReads implements ShortReadPath {
     private static final long[] NO_POSITIONS = new long[0];
     private static final int MAX_DOUBLINGS = 6;
     private static final long TRUST_MILLIS = 3_000;
+
+    /** @param lookup if given, it leaves out the dead among the rows that are read */
+    private record Batched(ReadRequest<?, ?> read, @Nullable KeyLookup lookup) {}
 
     private final Readers readers;
     private final ScanSource scans;
@@ -96,25 +101,36 @@ public final class BatchedReads implements ShortReadPath {
             Pruning pruning = Pruning.inJava(arguments);
             Steps steps = Steps.of(Objects.requireNonNull(plan.steps()), arguments, pruning::exactFilters)
                     .orElse(null);
-            ReadRequest<?, ?> request = steps == null ? null : requestOf(pruning, new Requests(arguments));
+            Batched request = steps == null ? null : requestOf(pruning, new Requests(arguments));
             if (steps == null || request == null) {
                 return null;
             }
-            return scheduler.submit(request, caller, timeoutMillis).thenApply(result -> {
-                Optional<Answer> answer = result.map(rows -> finish(steps, rows));
+            return scheduler.submit(request.read(), caller, timeoutMillis).thenApply(result -> {
+                Optional<Answer> answer = result.map(rows -> finish(steps, rows, request.lookup()));
                 adjustSkipping(answer.isPresent());
                 return answer;
             });
         }
 
-        private @Nullable ReadRequest<?, ?> requestOf(Pruning pruning, Requests requests) {
+        private @Nullable Batched requestOf(Pruning pruning, Requests requests) {
             Floors floors = readers.catalog().knownFloors(table);
             Pruning.Result pruned = pruning.filters(read.conditions());
             if (floors == null || !pruned.exact()) {
                 return null;
             }
             Cut open = new Cut(table.id(), NO_POSITIONS, table.schema().version(), floors);
-            return switch (read) {
+            // A batch gives rows as they were written, also those that have since been replaced or deleted.
+            if (DeadRows.mayBeIn(table)) {
+                if (!(read instanceof Read.Scan scan) || DeadRows.mayBeDeleted(table, pruned.filters())) {
+                    return null;
+                }
+                if (table.primaryKey() != null) {
+                    KeyLookup lookup = KeyLookup.of(table, requests.scan(scan, pruned, Map.of(), open, null));
+                    ReadRequest<?, ?> stored = lookup == null ? null : scans.request(table, lookup.stored());
+                    return stored == null ? null : new Batched(stored, lookup);
+                }
+            }
+            ReadRequest<?, ?> request = switch (read) {
                 case Read.Scan scan -> scans.request(table, requests.scan(scan, pruned, Map.of(), open, null));
                 case Read.View view -> readers.views().batchRequest(requests.view(view, pruned, open, null));
                 case Read.Search search ->
@@ -124,10 +140,12 @@ public final class BatchedReads implements ShortReadPath {
                             .orElse(null);
                 default -> null;
             };
+            return request == null ? null : new Batched(request, null);
         }
 
-        private @Nullable Answer finish(Steps steps, ReadResult result) {
-            List<ColumnBatch> rows = DirectStream.finish(steps, inputTypes, result.rows());
+        private @Nullable Answer finish(Steps steps, ReadResult result, @Nullable KeyLookup lookup) {
+            List<ColumnBatch> rows = DirectStream.finish(
+                    steps, inputTypes, lookup == null ? result.rows() : lookup.finish(result.rows()));
             QueryPage.Head head = new QueryPage.Head(plan.columns(), result.cut(), List.of(), null);
             return rows == null ? null : new Answer(new QueryPage(head, rows, 0), result.lastNode());
         }

@@ -15,7 +15,6 @@ import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Literals;
-import io.tidewater.sql.resolve.DeadRows;
 import io.tidewater.sql.run.ShortReadPath.Answer;
 import io.tidewater.sql.statement.Tokens;
 import java.time.Instant;
@@ -197,9 +196,9 @@ public final class ShortReadRouter implements ShortReads {
     private List<Route> routesOf(CachedPlan plan, String sql) {
         List<Route> routes = plan.routes;
         if (routes == null) {
-            // Every path gives rows as they were written, also those that have since been replaced or deleted.
+            // Every path gives rows as they are stored, also those that an ERASE has not removed yet.
             routes = paths.stream()
-                    .filter(_ -> !DeadRows.mayBeIn(plan.table))
+                    .filter(_ -> !plan.table.isErasing())
                     .flatMap(path -> path.prepare(sql, plan).map(ready -> new Route(ready, path.counters())).stream())
                     .toList();
             plan.routes = routes;
