@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs the reads of a workload, each on a virtual thread, times them, and has their answers judged. */
 final class Readers {
     private static final int MAX_OPEN_READS = 8_192;
+
+    /** A flood must not wait for its answers, or nodes would take it for a crowd of patient callers, and shed nothing. */
+    private static final int MAX_OPEN_STEERED_READS = 1 << 18;
+
     private static final long WATERMARK_PATIENCE_MILLIS = 30_000;
     private static final long WATERMARK_RETRY_MILLIS = 100;
 
@@ -40,11 +44,14 @@ final class Readers {
     private final TidewaterClient client;
     private final Scoreboard board;
     private final IdentityHashMap<TableLoad, Pace> paces = new IdentityHashMap<>();
-    private final Semaphore room = new Semaphore(MAX_OPEN_READS);
+    private final int maxOpenReads;
+    private final Semaphore room;
 
     Readers(TidewaterClient client, List<TableLoad> loads, Scoreboard board) {
         this.client = client;
         this.board = board;
+        this.maxOpenReads = board.isSteered() ? MAX_OPEN_STEERED_READS : MAX_OPEN_READS;
+        this.room = new Semaphore(maxOpenReads);
         for (TableLoad load : loads) {
             List<AtomicLong> dueNanos = load.ledger().questions().stream()
                     .map(_ -> new AtomicLong(board.startNanos))
@@ -97,7 +104,7 @@ final class Readers {
 
     /** Waits until every read has been judged. */
     void finish() throws InterruptedException {
-        room.acquire(MAX_OPEN_READS);
+        room.acquire(maxOpenReads);
     }
 
     /** Reads that found no batch to follow stay due for a second, so the rate holds when batches are uneven. */

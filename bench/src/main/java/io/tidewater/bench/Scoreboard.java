@@ -79,6 +79,10 @@ final class Scoreboard {
         given.whenEnded().thenRun(() -> endNanos = Math.max(startNanos + 1, Timeline.now()));
     }
 
+    boolean isSteered() {
+        return steering != null;
+    }
+
     double rateOf(ReadSpec read) {
         Steering given = steering;
         return given == null ? read.perSecond() : given.rateOf(read.name(), read.perSecond());

@@ -4,13 +4,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.EnginePart;
 import io.tidewater.server.auth.Secrets;
 import io.tidewater.server.warmup.PracticeLoad;
+import io.tidewater.server.warmup.ReservedPorts;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class PracticeCluster implements AutoCloseable {
     private static final int NODES = 3;
     private static final int PORTS_PER_NODE = 3;
-    private static final int PORT_ATTEMPTS = 100;
     private static final long FIRST_PART_MILLIS = 3_000;
 
     private final String secret = Secrets.randomHex(20);
     private final Path folder;
     private final Interposer interposer;
     private final List<Integer> ports = new ArrayList<>();
+    private final ReservedPorts reserved = new ReservedPorts();
     private final StoreServer store;
     private final List<Node> nodes = new ArrayList<>();
 
@@ -54,23 +54,30 @@ public final class PracticeCluster implements AutoCloseable {
         AtomicReference<@Nullable Deadline> end = new AtomicReference<>();
         practise(
                 folder,
-                Interposer.NONE,
+                EnginePart::start,
                 () -> Objects.requireNonNull(end.updateAndGet(
                                 known -> known == null ? Deadline.afterMillis(time.toMillis()) : known))
                         .hasPassed());
     }
 
     static void practise(Path folder, EnginePart engine, BooleanSupplier isOver) throws IOException {
-        Interposer lending = new Interposer() {
-            @Override
-            public EnginePart startEngine(NodeContext node, FileCache cache) {
-                return engine.lendTo(node, cache);
-            }
-        };
-        practise(folder, lending, isOver);
+        practise(folder, engine::lendTo, isOver);
     }
 
-    private static void practise(Path folder, Interposer interposer, BooleanSupplier isOver) throws IOException {
+    private static void practise(
+            Path folder, BiFunction<NodeContext, FileCache, EnginePart> engines, BooleanSupplier isOver)
+            throws IOException {
+        Interposer interposer = new Interposer() {
+            @Override
+            public EnginePart startEngine(NodeContext node, FileCache cache) {
+                return engines.apply(node, cache);
+            }
+
+            @Override
+            public boolean isAudited() {
+                return false;
+            }
+        };
         try (PracticeCluster cluster = new PracticeCluster(folder, interposer)) {
             cluster.run(isOver);
         } finally {
@@ -92,17 +99,13 @@ public final class PracticeCluster implements AutoCloseable {
             return node;
         });
         store.close();
+        reserved.close();
     }
 
     private void run(BooleanSupplier isOver) throws IOException {
         // Each node's are found apart, since a machine with many connections may have no free run for all of them.
         while (ports.size() < NODES) {
-            int first = freePorts(PORTS_PER_NODE);
-            if (ports.stream().allMatch(taken -> Math.abs(taken - first) >= PORTS_PER_NODE)) {
-                ports.add(first);
-            } else if (isOver.getAsBoolean()) {
-                return;
-            }
+            ports.add(reserved.reserve(PORTS_PER_NODE));
         }
         IntStream.range(0, NODES).forEach(this::start);
         try (PracticeLoad load = new PracticeLoad(ports, secret)) {
@@ -152,21 +155,5 @@ public final class PracticeCluster implements AutoCloseable {
 
     private static String idOf(int node) {
         return "warm_up_" + (node + 1);
-    }
-
-    /** The first of some consecutive ones, in the range that the system gives out, where no other server expects its own. */
-    private static int freePorts(int count) throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                for (int offset = 1; offset < count; offset++) {
-                    new ServerSocket(first.getLocalPort() + offset, 1, InetAddress.getLoopbackAddress()).close();
-                }
-                return first.getLocalPort();
-            } catch (IOException e) {
-                if (attempt == PORT_ATTEMPTS) {
-                    throw e;
-                }
-            }
-        }
     }
 }

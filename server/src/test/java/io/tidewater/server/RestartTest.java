@@ -2,9 +2,12 @@ package io.tidewater.server;
 
 import static io.tidewater.server.InProcessCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.output.TeeOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,14 +55,25 @@ class RestartTest {
             assertThat(count(cluster, owner)).isEqualTo(2);
             assertThat(cluster.metric(owner, "mirror_scans_total")).isZero();
             eventually(() -> cluster.metric(other, "peer_answer_micros") > 0);
+
+            cluster.post(other, "/v1/cluster/drain", Map.of("node", "n" + (owner + 1), "timeout_ms", 500));
+            eventually(() -> !isReady(cluster, owner));
         }
     }
 
     /** The load throws at any statement or write that the product refuses. */
     @Test
     void thePracticeLoadRunsAndLeavesNothing() throws IOException {
-        PracticeCluster.practise(directory.resolve("practice"), Duration.ofSeconds(4));
+        PrintStream usual = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(new TeeOutputStream(usual, log), true, UTF_8));
+        try {
+            PracticeCluster.practise(directory.resolve("practice"), Duration.ofSeconds(4));
+        } finally {
+            System.setErr(usual);
+        }
 
+        assertThat(log.toString(UTF_8)).contains("warm_up_1").doesNotContain("CREATE TABLE warm_up");
         assertThat(directory).isEmptyDirectory();
     }
 

@@ -111,15 +111,14 @@ public final class OperatorEndpoints {
         Member member = control.cluster().state().members().getOrDefault(self.id(), self);
         boolean serving = description.leaseTrouble() == null && !description.cutOff();
         boolean caughtUp = member.caughtUp() && description.votingTrouble() == null;
-        boolean returning = member.state() == Member.State.UP
-                && (member.duty() == Member.Duty.STANDBY || member.duty() == Member.Duty.PREPARING);
-        boolean ready = serving && caughtUp && !member.cold() && !returning;
+        boolean ready = serving && caughtUp && !member.cold() && member.isOnDuty();
         ObjectNode body = Json.object()
                 .put("ready", ready)
                 .put("node", self.id())
                 .put("serving", serving)
                 .put("caught_up", caughtUp)
                 .put("warm", !member.cold())
+                .put("state", member.state().name().toLowerCase(Locale.ROOT))
                 .put("duty", member.duty().name().toLowerCase(Locale.ROOT));
         Json.send(exchange, ready ? 200 : 503, body);
     }
