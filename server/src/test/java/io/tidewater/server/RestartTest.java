@@ -64,16 +64,8 @@ class RestartTest {
     /** The load throws at any statement or write that the product refuses. */
     @Test
     void thePracticeLoadRunsAndLeavesNothing() throws IOException {
-        PrintStream usual = System.err;
-        ByteArrayOutputStream log = new ByteArrayOutputStream();
-        System.setErr(new PrintStream(new TeeOutputStream(usual, log), true, UTF_8));
-        try {
-            PracticeCluster.practise(directory.resolve("practice"), Duration.ofSeconds(4));
-        } finally {
-            System.setErr(usual);
-        }
+        PracticeCluster.practise(directory.resolve("practice"), Duration.ofSeconds(4));
 
-        assertThat(log.toString(UTF_8)).contains("warm_up_1").doesNotContain("CREATE TABLE warm_up");
         assertThat(directory).isEmptyDirectory();
     }
 

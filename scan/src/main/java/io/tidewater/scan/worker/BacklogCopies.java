@@ -1,5 +1,7 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.spi.cluster.ClusterState;
+import java.util.stream.Collectors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a long backlog cheap to query. The log has rows in the order of arrival, so a query would read all of it. When a
  * table that is being read has waited too long for the store, its leader therefore copies the backlog to local files that
- * are sorted and bounded like sealed ones. They serve only queries: the log stays the truth, and a restart forgets them.
+ * are sorted and bounded like sealed ones. They serve only queries: the log stays the truth. They outlast a restart.
  */
 final class BacklogCopies {
     /** Each sweep is {@link HotKeys#SWEEP_MILLIS} after the last, so this is twice the usual time between seals. */
@@ -46,6 +48,10 @@ final class BacklogCopies {
     private final Parts parts;
     private final Map<Long, Watch> tables = new ConcurrentHashMap<>();
 
+    private final CopyFolder folder;
+    private final Object loading = new Object();
+    private volatile boolean isLoaded;
+
     /** A table that has been read. But for the volatile fields, sweeps own it. */
     private static final class Watch {
         final TableCopies copies;
@@ -66,16 +72,47 @@ final class BacklogCopies {
 
     BacklogCopies(Parts parts) {
         this.parts = parts;
+        this.folder = new CopyFolder(parts.disk().resolve("backlog-copies"));
     }
 
     /** The copies that hold any of these ranges. Any thread may call. */
     TableCopies.Reading open(long tableId, PositionRanges wanted) {
-        Watch table = tables.computeIfAbsent(tableId, _ -> new Watch(new TableCopies(parts.hotTier(), tableId)));
+        loadOnce();
+        Watch table = watchOf(tableId);
         table.read = true;
         return table.copies.open(wanted);
     }
 
-    /** Says that lookups have to read the backlog in full, as after a restart, so that it is copied without the usual wait. */
+    private Watch watchOf(long tableId) {
+        return tables.computeIfAbsent(tableId, _ -> new Watch(new TableCopies(parts.hotTier(), tableId)));
+    }
+
+    /** Takes up an earlier run's copies, as soon as this run knows its history. Another's positions may name other rows. */
+    private void loadOnce() {
+        if (isLoaded) {
+            return;
+        }
+        synchronized (loading) {
+            ClusterState state = parts.cluster().state();
+            if (isLoaded || state.incarnation() == 0) {
+                return;
+            }
+            try {
+                for (CopyFolder.Saved copy : folder.load()) {
+                    if (copy.label().historyId() == state.history().id()) {
+                        watchOf(copy.label().tableId()).copies.add(copy);
+                    } else {
+                        CopyFolder.delete(copy.path());
+                    }
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot read the copies in {}, so they are made again: {}", folder.path(), e.toString());
+            }
+            isLoaded = true;
+        }
+    }
+
+    /** Says that lookups have to read the backlog in full, as after a failover, so that it is copied without the usual wait. */
     void hurry(long tableId) {
         Watch table = tables.get(tableId);
         if (table != null) {
@@ -98,6 +135,7 @@ final class BacklogCopies {
 
     /** Deletes copies of durable rows, and makes new ones. It may take long. */
     synchronized void sweep() {
+        loadOnce();
         tables.forEach((tableId, table) -> {
             try {
                 sweep(tableId, table);
@@ -148,7 +186,8 @@ final class BacklogCopies {
     }
 
     /** Returns false if less than a whole stretch is left, since many small files would be slower than the log. */
-    private boolean copyStretch(long tableId, TableCopies copies, PositionRanges backlog) {
+    private boolean copyStretch(long tableId, TableCopies copies, PositionRanges backlog) throws IOException {
+        long historyId = parts.cluster().state().history().id();
         try (HotRows rows = parts.hotTier().pin(tableId, copies.missingOf(backlog), parts.stretchBytes())) {
             long bytes = rows.batches().stream()
                     .mapToLong(hot -> hot.batch().sizeBytes())
@@ -164,7 +203,15 @@ final class BacklogCopies {
             if (rowCount * table.definition().fieldCount() > MAX_CELLS) {
                 return false;
             }
-            copies.add(parts.parquet().seal(table.definition(), rows), rows);
+            long series = copies.series();
+            Map<Integer, Long> lastRows = rows.batches().stream()
+                    .collect(Collectors.toMap(
+                            HotBatch::partition, batch -> batch.firstPosition() + batch.toRow() - 1, Math::max));
+            ParquetFiles.Written file = parts.parquet().seal(table.definition(), rows);
+            copies.add(folder.save(
+                    file.path(),
+                    new CopyFolder.Label(
+                            historyId, tableId, series, file.sizeBytes(), file.rowCount(), rows.covered(), lastRows)));
             return true;
         }
     }

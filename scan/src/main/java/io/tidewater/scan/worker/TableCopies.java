@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.columns.parquet.FileSource;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
@@ -24,6 +25,7 @@ final class TableCopies {
     private final List<Copy> copies = new ArrayList<>();
     private final Map<Integer, Tip> tips = new HashMap<>();
     private volatile PositionRanges copied = PositionRanges.EMPTY;
+    private volatile long series = ThreadLocalRandom.current().nextLong();
 
     /** A partition's last copied row, and the newest epoch that is known to follow from it. */
     private record Tip(long position, int epoch) {}
@@ -42,8 +44,7 @@ final class TableCopies {
 
         void release() {
             if (--holders == 0) {
-                // One that cannot be deleted goes at the next start.
-                boolean _ = new File(file.key()).delete();
+                CopyFolder.delete(Path.of(file.key()));
             }
         }
     }
@@ -75,16 +76,26 @@ final class TableCopies {
         return vouchFor(backlog) ? backlog.minus(copied) : PositionRanges.EMPTY;
     }
 
-    synchronized void add(ParquetFiles.Written file, HotRows rows) {
-        copies.add(new Copy(new StoredFile(file.path().toString(), file.sizeBytes(), file.rowCount()), rows.covered()));
-        copied = copied.plus(rows.covered());
-        for (HotBatch batch : rows.batches()) {
-            long last = batch.firstPosition() + batch.toRow() - 1;
-            tips.merge(
-                    batch.partition(),
-                    new Tip(last, Position.epoch(last)),
-                    (known, added) -> known.position() > added.position() ? known : added);
+    /** See {@link CopyFolder.Label}. It changes whenever the last copy goes. */
+    long series() {
+        return series;
+    }
+
+    /** Deletes one that does not fit the others, as after a crash that came between a copy's drop and its deletion. */
+    synchronized void add(CopyFolder.Saved saved) {
+        CopyFolder.Label label = saved.label();
+        if (!copies.isEmpty() && (label.series() != series || !copied.intersect(label.ranges()).isEmpty())) {
+            CopyFolder.delete(saved.path());
+            return;
         }
+        series = label.series();
+        copies.add(new Copy(saved.file(), label.ranges()));
+        copied = copied.plus(label.ranges());
+        label.lastRows()
+                .forEach((partition, last) -> tips.merge(
+                        partition,
+                        new Tip(last, Position.epoch(last)),
+                        (known, added) -> known.position() > added.position() ? known : added));
     }
 
     /** Raises each position to the end of the copied range that follows it. */
@@ -119,6 +130,7 @@ final class TableCopies {
             copy.release();
         }
         if (copies.isEmpty()) {
+            series = ThreadLocalRandom.current().nextLong();
             tips.clear();
         }
     }

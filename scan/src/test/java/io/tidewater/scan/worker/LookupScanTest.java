@@ -1,5 +1,11 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.columns.parquet.TableFiles;
+import java.util.stream.Stream;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
@@ -182,6 +188,36 @@ class LookupScanTest extends ScanFixture {
         table.seal("n0");
         copyBacklog();
         assertThat(nodes).allMatch(node -> node.metric("scan_backlog_copy_bytes") == 0);
+    }
+
+    @Test
+    void copiesOutlastARestartUnlessTheirLabelIsDamagedOrARecoveryLostTheirRows() throws IOException {
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+        FakeNode node = nodes.getFirst();
+        Path disk = node.network.context().directory();
+        BacklogCopies.Parts parts = new BacklogCopies.Parts(
+                cluster, node, node, new TableFiles(node.cache::scratchFile, 1 << 20), disk, 1 << 20);
+        PositionRanges before = copiedBy(node.worker.copies);
+        assertThat(before.size()).isGreaterThan(1);
+        assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(before);
+
+        try (Stream<Path> files = Files.list(disk.resolve("backlog-copies"))) {
+            Path label = files.filter(file -> file.toString().contains(".label")).findAny().orElseThrow();
+            Files.write(label, new byte[] {0}, StandardOpenOption.APPEND);
+        }
+        assertThat(copiedBy(new BacklogCopies(parts)).size()).isEqualTo(before.size() - 1);
+
+        table.loseBacklog(copiedBy(new BacklogCopies(parts)).partition(0));
+        write(50, 30);
+        assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(PositionRanges.EMPTY);
+    }
+
+    private PositionRanges copiedBy(BacklogCopies copies) {
+        try (TableCopies.Reading reading = copies.open(table.cut().tableId(), PositionRanges.upTo(table.cut().positions()))) {
+            return reading.ranges();
+        }
     }
 
     @Test
