@@ -33,6 +33,7 @@ final class ReadLoop {
     /** Of one read. If that many nodes seem to stall, the fault is probably at this end. */
     private static final int MAX_COPIES = 3;
 
+    private static final int MAX_THROTTLES = 16;
     private static final long MAX_WATCH_NANOS = SECONDS.toNanos(1);
 
     private final Nodes nodes;
@@ -45,6 +46,10 @@ final class ReadLoop {
     private final List<Read> gathered = new ArrayList<>();
     private @Nullable Future<?> gathering;
     private final Map<String, Integer> waitingAt = new HashMap<>();
+
+    /** By statement, for those that have spent the retry budget. */
+    private final Map<String, FloodThrottle> throttles = new HashMap<>();
+
     private int turn;
     private @Nullable Future<?> watch;
     private long watchNanos;
@@ -63,7 +68,7 @@ final class ReadLoop {
         Read read = new Read(query, timeout);
         try {
             loop.execute(() -> {
-                if (pace.admits(open.size(), System.nanoTime())) {
+                if (pace.admits(open.size(), System.nanoTime()) && passesThrottle(read)) {
                     open.add(read);
                     gather(read);
                 } else {
@@ -82,6 +87,28 @@ final class ReadLoop {
     /** Fails the reads that were waiting for a retry when the event loop stopped. */
     void abandon() {
         List.copyOf(open).forEach(read -> read.result.completeExceptionally(Nodes.closed()));
+    }
+
+    private boolean passesThrottle(Read read) {
+        FloodThrottle throttle = throttles.isEmpty() ? null : throttles.get(read.query.sql());
+        if (throttle == null) {
+            return true;
+        }
+        long nowNanos = System.nanoTime();
+        if (throttle.isOver(nowNanos)) {
+            throttles.remove(read.query.sql());
+            return true;
+        }
+        read.throttle = throttle;
+        return throttle.admits(nowNanos);
+    }
+
+    private void beginThrottling(Query query) {
+        long nowNanos = System.nanoTime();
+        throttles.values().removeIf(throttle -> throttle.isOver(nowNanos));
+        if (throttles.size() < MAX_THROTTLES) {
+            throttles.computeIfAbsent(query.sql(), _ -> new FloodThrottle(nowNanos));
+        }
     }
 
     private void gather(Read read) {
@@ -152,6 +179,7 @@ final class ReadLoop {
         private final Deadline deadline;
         private int copies;
         private int failures;
+        private @Nullable FloodThrottle throttle;
 
         /** Where the latest copy is waiting. */
         private @Nullable String address;
@@ -167,7 +195,7 @@ final class ReadLoop {
 
         void attemptOn(String node) {
             if (result.isDone()) {
-                open.remove(this);
+                end(false);
             } else {
                 sendTo(node);
             }
@@ -210,9 +238,15 @@ final class ReadLoop {
                     });
         }
 
+        private void end(boolean isAnswered) {
+            if (open.remove(this) && throttle != null) {
+                throttle.ended(isAnswered);
+            }
+        }
+
         private void succeed(QueryResult rows) {
             address = null;
-            open.remove(this);
+            end(true);
             if (!result.complete(rows)) {
                 rows.close();
             }
@@ -226,10 +260,16 @@ final class ReadLoop {
             address = null;
             long delayNanos = delayNanos(failure.problem());
             failures++;
-            if (!failure.code().isTransient()
-                    || NANOSECONDS.toMillis(delayNanos) >= deadline.remainingMillis()
-                    || (failure.code() == ErrorCode.OVERLOADED && !pace.mayRetry(System.nanoTime()))) {
-                open.remove(this);
+            boolean isFlood = failure.code() == ErrorCode.OVERLOADED && !pace.mayRetry(System.nanoTime());
+            if (isFlood) {
+                beginThrottling(query);
+            }
+            // While it waited for a retry, a throttled read would keep a new one out.
+            if (isFlood
+                    || (failure.code() == ErrorCode.OVERLOADED && throttle != null)
+                    || !failure.code().isTransient()
+                    || NANOSECONDS.toMillis(delayNanos) >= deadline.remainingMillis()) {
+                end(false);
                 result.completeExceptionally(failure);
                 return;
             }

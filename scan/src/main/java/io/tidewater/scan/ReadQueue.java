@@ -99,7 +99,7 @@ public final class ReadQueue<R> {
         boolean hasBacklog = isStanding(nowMillis) && !(isShedding() && waiting.size() <= 2 * room);
         turns = (turns + 1) % TURNS_FOR_ONE_OLDEST;
         R read = waiting.firstEntry().getKey();
-        if (turns != 0 && (hasBacklog || isShedding())) {
+        if (turns != 0 && (hasBacklog || isShedding() || waiting.size() > FEW * byCaller.size())) {
             Map.Entry<Object, SequencedSet<R>> next = byCaller.firstEntry();
             byCaller.putLast(next.getKey(), next.getValue());
             read = hasBacklog ? next.getValue().getLast() : next.getValue().getFirst();

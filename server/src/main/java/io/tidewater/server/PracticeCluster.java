@@ -146,10 +146,10 @@ public final class PracticeCluster implements AutoCloseable {
                         Map.entry("hot.max_bytes", "64MiB"),
                         Map.entry("hot.window_bytes", "4MiB"),
                         Map.entry("cache.max_bytes", "64MiB"),
-                        Map.entry("seal.interval", "2s"),
-                        Map.entry("view.save_interval", "2s"),
+                        Map.entry("seal.interval", "5s"),
+                        Map.entry("view.save_interval", "10s"),
                         Map.entry("compaction.fan_in", "4"),
-                        Map.entry("gc.grace", "5s")),
+                        Map.entry("gc.grace", "30s")),
                 interposer));
     }
 

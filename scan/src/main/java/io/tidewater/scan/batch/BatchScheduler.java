@@ -1,5 +1,6 @@
 package io.tidewater.scan.batch;
 
+import io.tidewater.spi.cluster.ClusterState;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Deadline;
@@ -120,8 +121,14 @@ public final class BatchScheduler implements AutoCloseable {
         }
     }
 
+    /** How many nodes share a cluster's places for short reads with this one, itself included. */
+    public static int coordinatorsBeside(String nodeId, ClusterState state) {
+        List<String> readers = state.reads().readers();
+        return readers.contains(nodeId) ? readers.size() : state.members().size();
+    }
+
     private ReadBatcher.Limits limits() {
-        int nodes = Math.max(cluster.state().members().size(), SMALL_CLUSTER_NODES);
+        int nodes = Math.max(coordinatorsBeside(node.nodeId(), cluster.state()), SMALL_CLUSTER_NODES);
         int ofQueue = Math.clamp(node.cores() / 2, 2, 16);
         return new ReadBatcher.Limits(
                 Math.max(1, ofQueue * SMALL_CLUSTER_NODES / nodes),

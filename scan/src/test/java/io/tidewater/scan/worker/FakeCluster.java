@@ -26,7 +26,7 @@ final class FakeCluster {
 
     private final FakeTable table;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
-    private final ReadOnlyCluster controller = new ReadOnlyCluster(this::state);
+    final ReadOnlyCluster controller = new ReadOnlyCluster(this::state);
 
     FakeCluster(FakeTable table, Path directory) throws IOException {
         this(table, directory, Map.of());

@@ -198,7 +198,7 @@ class LookupScanTest extends ScanFixture {
         FakeNode node = nodes.getFirst();
         Path disk = node.network.context().directory();
         BacklogCopies.Parts parts = new BacklogCopies.Parts(
-                cluster, node, node, new TableFiles(node.cache::scratchFile, 1 << 20), disk, 1 << 20);
+                cluster.controller, node, node, new TableFiles(node.cache::scratchFile, 1 << 20), disk, 1 << 20);
         PositionRanges before = copiedBy(node.worker.copies);
         assertThat(before.size()).isGreaterThan(1);
         assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(before);

@@ -1,5 +1,6 @@
 package io.tidewater.server.warmup;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.client.Producer;
@@ -50,6 +51,9 @@ public final class PracticeLoad implements AutoCloseable {
     /** Five minutes of these do not fit a mirror, and a few seconds do, so lookups take both paths. */
     private static final int ROWS_PER_SECOND = 20_000;
 
+    /** Lookups are what a node can get by the thousand in its first second on duty. */
+    private static final int BURSTS_PER_ROUND = 8;
+
     private static final long MAX_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -85,7 +89,7 @@ public final class PracticeLoad implements AutoCloseable {
         for (int round = 0; !isOver.getAsBoolean(); round++) {
             long beganNanos = System.nanoTime();
             List<CompletableFuture<?>> calls = new ArrayList<>();
-            while (calls.size() < 8 && System.nanoTime() - dueNanos >= 0) {
+            while (calls.size() < 16 && System.nanoTime() - dueNanos >= 0) {
                 int rows = 1 + random.nextInt(random.nextInt(100) == 0 ? 3_000 : 40);
                 dueNanos += TimeUnit.SECONDS.toNanos(rows) / ROWS_PER_SECOND;
                 calls.add(producers
@@ -94,19 +98,24 @@ public final class PracticeLoad implements AutoCloseable {
                         .thenApply(WriteAck::token)
                         .thenAccept(token -> written = token));
             }
-            // Reads of one shape that come together share their work, by other code than a lone one runs.
-            for (int reads = round % 3 == 0 ? 1 + random.nextInt(24) : 1; reads > 0; reads--) {
-                calls.add(ask(lookup(round % 4)));
-            }
             calls.add(ask(otherRead(round)));
             if (round % 8 == 0) {
                 calls.add(client.whenReached(round % 64 == 0 ? "queryable" : "replicated", List.of(written), TIMEOUT));
                 overHttp(round);
             }
+            IntStream.range(0, BURSTS_PER_ROUND).forEach(burst -> lookUp(burst % 4));
             calls.forEach(PracticeLoad::await);
             // The compiler is one thread among the hundred that a round wakes, and on few cores it would starve.
             LockSupport.parkNanos(Math.min(System.nanoTime() - beganNanos, MAX_REST_NANOS));
         }
+    }
+
+    /** Reads of one shape that come together share their work, by other code than a lone one runs. */
+    private void lookUp(int shape) {
+        Stream.generate(() -> ask(lookup(shape)))
+                .limit(random.nextInt(3) == 0 ? 1 + random.nextInt(24) : 1)
+                .toList()
+                .forEach(PracticeLoad::await);
     }
 
     @Override
@@ -160,12 +169,12 @@ public final class PracticeLoad implements AutoCloseable {
     }
 
     private Query otherRead(int round) {
-        if (round % 100 == 0) {
+        if (round % 50 == 0) {
             return Query.of(
                     "SELECT date_trunc('second', ts), count(*), sum(amount) FROM warm_up WHERE ts >= $1 GROUP BY 1",
                     ago(5));
         }
-        if (round % 100 == 50) {
+        if (round % 50 == 25) {
             return Query.of("SELECT site, count(*), max(level) FROM warm_up WHERE ts >= $1 GROUP BY 1", ago(5));
         }
         if (round % 10 == 1) {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.batch.BatchScheduler;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
@@ -87,7 +88,7 @@ final class Admission {
                 true);
         lanes = new Lanes<>(limits);
         if (shortPlaces == 0) {
-            cluster.subscribe(state -> resize(limits.sharedBy(state.members().size())));
+            cluster.subscribe(state -> resize(limits.sharedBy(BatchScheduler.coordinatorsBeside(node.nodeId(), state))));
         }
         recheck = node.background().task("Admitting queries", Background.NO_TABLE, Thread::startVirtualThread, () -> {
             decide();
