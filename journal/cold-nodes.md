@@ -71,3 +71,32 @@ That change's gain is not shown. The one run after it was **worse**: writes went
 ## Not built: one scan for all of a mirror's shards
 
 A scan delivers to one node. Five minutes of `sensor_readings` are about 7 GB, which a two-core node needs 30 to 70 s to pass on, while each of 32 owners now gets its 225 MB at the same time. One scan pays only if the workers send each row straight to its shard's owner.
+
+## The return was slow because of its seals
+
+Once [merges followed the lookups](merges-for-lookups.md), the worst spell was the 25 s in which the node got its leaderships back. I blamed its compiler again. The store's listing showed about four new files a second
+for just those 25 s, against three in 15 s before. Each move of a leader makes both nodes seal at once and again 1.5 s later, and save their views. A busy node gained one leadership a second until it had twelve.
+
+A step costs that however little it moves, so the least step is now a sixth of the average node's share. Pacing those seals instead was only reasoned about: views' pieces would stay on loan for longer, and reads of those run by themselves.
+
+The practice load was also too thin. Its compiler had only a tenth to a fifth of the core, and the private store as much, so it now makes eight bursts of lookups in a round, and seals less often. The compiler's share hardly rose.
+
+Single runs on one-core nodes of a busy machine, at 4,827 lookups a second, with both changes at once:
+
+| | p99 in ms, in each 5 s from going on duty | Failed reads |
+|---|---|---|
+| Before (`kill`) | 279, 1,343, 713, 2,277, 4,325, 1,688, 124 | 3,792 |
+| After (`restart`) | 418, 4,981, 3,064, 88, 79, 151, 75 | 11,914 |
+
+**The spell is half as long, but more reads failed in it, and the target is still missed.** In those 10 s the node takes leaderships and clients' reads, copies the hot files and compiles, all at once, while the others are at 90%.
+It should copy the files while it prepares, and clients should bring it in slowly. In that planned restart the p99 was 2,359 ms for the first 5 s, and then 27 to 215, with three spells of twenty over 100.
+
+The log of compilations shows one more cause. Trouble takes branches that had never run, so the compiled code of `ReadQueue`, `ShortReadRouter` and `CompletableFuture` is thrown away just then. Turning the compiler's
+speculation off was not tried.
+
+## Ports, and copies of a backlog
+
+The private nodes' ports are now held by sockets that are bound and do not listen, from their choice to the end. That also covers the restart of one of those nodes. Trying again after a clash would have left that gap.
+
+Sorted copies of a backlog now outlast a restart. They needed no new proof, since the log already vouches for their last row in each new epoch. But a crash could leave dropped copies beside later ones, whose last row
+would then vouch for lost rows. So each has a series, and only one series is taken up.

@@ -135,3 +135,31 @@ In the first three, one node was saturated while the others had a fifth to a hal
 To see what the free retries cost, one-core clients with each rule took turns at 44,000 lookups a second, for 14 s each, on the same two-core nodes. In that order, the prompt answers a second were:
 new rule none, old rule 3,304, old rule 11,804, new rule 17,755. The order mattered more than the rule, probably since each client's first flood runs cold code, so a cost is neither shown nor ruled out.
 The client of 0.4.0 got no prompt answer, and none 14 s later at 7,000 a second. Another client's lookups did not fail meanwhile, and the write p99 was 161 to 194 ms.
+
+## Fair turns, and a throttle in the client
+
+**Problem.** A flood's queue refused quiet callers of its statement too. And when `bench/scenes overload` first ran, 39% of the peak was prompt. The nodes refused 680,000 reads in 30 s, each after three threads had parsed, bound and queued it.
+One node then answered its peers' probes so late that it was found slow, and the other two carried everything for 16 s.
+
+The generator had also kept only 8,192 reads open, which on small nodes is a crowd that waits, and no flood. A steered run now keeps 262,144. Both runs below have that.
+
+| Option | Verdict |
+|---|---|
+| A `ReadQueue` for each caller, as in FQ-CoDel | Reasoned. A thousand thin callers would overload a node while no queue of theirs grew |
+| **One verdict for the queue, with turns and shares by caller** | Built. A caller is a connection of the native port, or a key's session or request elsewhere. Without a key of their own, HTTP and PostgreSQL callers count as one |
+| Make refusals cheaper on the node | Reasoned. The socket's thread would still read them all |
+| Refuse with a probability, as in Google's adaptive throttling | Reasoned. It still sends twice what is accepted |
+| **Once a statement has spent the retry budget, the client keeps only 150 ms of its answers open** | Built. Only the nodes' own verdict starts it, so bursts and failovers are treated as before |
+
+Single runs on three one-core nodes of a busy machine, 40 s after one of them came back on duty, whose compiler still took a fifth of its core. The peak was 9,654 in both, and one core made the load. Every answer was checked.
+
+| At three times the peak | Fair turns | With the throttle |
+|---|---|---|
+| Prompt, as a share of the peak | 39% | 85% |
+| Refusals by nodes | 680,000 | 12,500 |
+| Refusal p99, ms | 2,785 | 791 |
+| Write p99, ms | 270 | 61 |
+| Failures and p99 in ms, from 5 s after | 75; 319 | 0; 66 |
+| Another caller's p99, ms | Not measured | 294 |
+
+The second run also had the denser warm-up. In its first 5 s only 2,131 a second were prompt, and then 7,083 to 11,985. A flood from other clients can still get a node found slow.

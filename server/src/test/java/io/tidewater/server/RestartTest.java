@@ -2,12 +2,9 @@ package io.tidewater.server;
 
 import static io.tidewater.server.InProcessCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.output.TeeOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,9 +51,17 @@ class RestartTest {
             assertThat(count(cluster, owner)).isEqualTo(2);
             assertThat(cluster.metric(owner, "mirror_scans_total")).isZero();
             eventually(() -> cluster.metric(other, "peer_answer_micros") > 0);
+        }
+    }
 
-            cluster.post(other, "/v1/cluster/drain", Map.of("node", "n" + (owner + 1), "timeout_ms", 500));
-            eventually(() -> !isReady(cluster, owner));
+    @Test
+    void aNodeThatIsLeavingIsNotReady() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), Interposer.NONE, 4)) {
+            eventually(() -> isReady(cluster, 3));
+
+            cluster.post(0, "/v1/cluster/drain", Map.of("node", "n4")).ok();
+
+            eventually(() -> !isReady(cluster, 3));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.scan.batch;
 
-import io.tidewater.spi.cluster.ClusterState;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Deadline;
@@ -9,6 +8,7 @@ import io.tidewater.scan.batch.ReadBatcher.Batch;
 import io.tidewater.scan.batch.ReadSource.BaseSnapshot;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.PartitionsByLeader;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.HedgeDelay;

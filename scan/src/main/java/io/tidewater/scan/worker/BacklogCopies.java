@@ -1,9 +1,8 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.spi.cluster.ClusterState;
-import java.util.stream.Collectors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

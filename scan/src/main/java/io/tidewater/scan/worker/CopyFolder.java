@@ -55,7 +55,10 @@ record CopyFolder(Path path) {
             byte[] body = Records.toBytes(label);
             Files.write(
                     Path.of(file + SUFFIX),
-                    ByteBuffer.allocate(Integer.BYTES + body.length).putInt(checksumOf(body)).put(body).array());
+                    ByteBuffer.allocate(Integer.BYTES + body.length)
+                            .putInt(checksumOf(body))
+                            .put(body)
+                            .array());
             return new Saved(file, label);
         } catch (IOException e) {
             delete(written);
@@ -68,7 +71,8 @@ record CopyFolder(Path path) {
     List<Saved> load() throws IOException {
         List<Saved> whole = new ArrayList<>();
         try (Stream<Path> files = Files.exists(path) ? Files.list(path) : Stream.empty()) {
-            for (Path file : files.map(any -> path.resolve(any.getFileName().toString().replace(SUFFIX, "")))
+            for (Path file : files.map(
+                            any -> path.resolve(any.getFileName().toString().replace(SUFFIX, "")))
                     .distinct()
                     .toList()) {
                 try {

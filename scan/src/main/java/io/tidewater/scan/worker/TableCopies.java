@@ -1,20 +1,17 @@
 package io.tidewater.scan.worker;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.columns.parquet.FileSource;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
-import io.tidewater.spi.lake.ParquetFiles;
-import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +81,9 @@ final class TableCopies {
     /** Deletes one that does not fit the others, as after a crash that came between a copy's drop and its deletion. */
     synchronized void add(CopyFolder.Saved saved) {
         CopyFolder.Label label = saved.label();
-        if (!copies.isEmpty() && (label.series() != series || !copied.intersect(label.ranges()).isEmpty())) {
+        if (!copies.isEmpty()
+                && (label.series() != series
+                        || !copied.intersect(label.ranges()).isEmpty())) {
             CopyFolder.delete(saved.path());
             return;
         }

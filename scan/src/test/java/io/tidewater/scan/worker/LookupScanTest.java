@@ -1,15 +1,10 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.columns.parquet.TableFiles;
-import java.util.stream.Stream;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
+import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
@@ -23,11 +18,16 @@ import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,7 +204,9 @@ class LookupScanTest extends ScanFixture {
         assertThat(copiedBy(new BacklogCopies(parts))).isEqualTo(before);
 
         try (Stream<Path> files = Files.list(disk.resolve("backlog-copies"))) {
-            Path label = files.filter(file -> file.toString().contains(".label")).findAny().orElseThrow();
+            Path label = files.filter(file -> file.toString().contains(".label"))
+                    .findAny()
+                    .orElseThrow();
             Files.write(label, new byte[] {0}, StandardOpenOption.APPEND);
         }
         assertThat(copiedBy(new BacklogCopies(parts)).size()).isEqualTo(before.size() - 1);
@@ -215,7 +217,8 @@ class LookupScanTest extends ScanFixture {
     }
 
     private PositionRanges copiedBy(BacklogCopies copies) {
-        try (TableCopies.Reading reading = copies.open(table.cut().tableId(), PositionRanges.upTo(table.cut().positions()))) {
+        try (TableCopies.Reading reading = copies.open(
+                table.cut().tableId(), PositionRanges.upTo(table.cut().positions()))) {
             return reading.ranges();
         }
     }

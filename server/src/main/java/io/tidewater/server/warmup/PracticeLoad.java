@@ -1,6 +1,5 @@
 package io.tidewater.server.warmup;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.client.Producer;
@@ -32,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes and reads as producers and a dashboard do, through the public interfaces alone. Code is compiled by how often it is

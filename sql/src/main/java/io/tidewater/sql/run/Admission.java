@@ -1,11 +1,11 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.batch.BatchScheduler;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.Wait;
+import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
@@ -88,7 +88,8 @@ final class Admission {
                 true);
         lanes = new Lanes<>(limits);
         if (shortPlaces == 0) {
-            cluster.subscribe(state -> resize(limits.sharedBy(BatchScheduler.coordinatorsBeside(node.nodeId(), state))));
+            cluster.subscribe(
+                    state -> resize(limits.sharedBy(BatchScheduler.coordinatorsBeside(node.nodeId(), state))));
         }
         recheck = node.background().task("Admitting queries", Background.NO_TABLE, Thread::startVirtualThread, () -> {
             decide();
