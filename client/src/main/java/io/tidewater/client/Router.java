@@ -18,6 +18,7 @@ final class Router {
     /** It goes on asking this long after a producer's doubt, so that producers need not retry to hear of a new leader. */
     private static final long DOUBT_NANOS = MILLISECONDS.toNanos(320);
 
+    private static final long REFUSER_MILLIS = 300;
     private static final Duration REFRESH_LIMIT = Duration.ofSeconds(2);
 
     /** Hears that its partition's leader has changed. It must not block. */
@@ -31,6 +32,7 @@ final class Router {
     private final NodeHealth health;
     private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean refreshing = new AtomicBoolean();
+    private final AtomicBoolean askingRefuser = new AtomicBoolean();
     private volatile TableRoute route;
     private volatile long doubtedNanos;
 
@@ -60,6 +62,15 @@ final class Router {
         refresh();
     }
 
+    /** A node that has just refused a write knows its successor, which another may not have heard of yet. */
+    void askRefuser(String address) {
+        if (askingRefuser.compareAndSet(false, true)) {
+            nodes.callOnce(address, ClientProtocol.ROUTE, request(), REFUSER_MILLIS)
+                    .thenAccept(this::update)
+                    .whenComplete((_, _) -> askingRefuser.set(false));
+        }
+    }
+
     void refresh() {
         doubtedNanos = System.nanoTime();
         if (refreshing.compareAndSet(false, true)) {
@@ -74,8 +85,12 @@ final class Router {
         }
     }
 
+    private TableRoute.Request request() {
+        return new TableRoute.Request(route.name(), route.tableId(), route.version());
+    }
+
     private void ask() {
-        TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId(), route.version());
+        TableRoute.Request request = request();
         // The node that is asked may be the frozen one, so the next question does not wait for its answer.
         nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY, REFRESH_LIMIT)
                 .thenAccept(answer -> update(answer.value()));

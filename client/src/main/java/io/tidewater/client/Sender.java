@@ -246,13 +246,18 @@ final class Sender implements Router.Follower {
             answeredNanos = System.nanoTime();
         }
         long limitMillis = Math.max(ATTEMPT_MILLIS, options.deliveryTimeout().toMillis()) + Nodes.GRACE_MILLIS;
-        links.call(leader, method, request, limitMillis).handle((answer, failure) -> {
+        String called = leader;
+        links.call(called, method, request, limitMillis).handle((answer, failure) -> {
             openCalls--;
             answeredNanos = System.nanoTime();
             if (failure == null) {
                 onAnswer.accept(answer);
             } else {
-                onFailure.accept(TidewaterException.from(failure).problem());
+                Problem problem = TidewaterException.from(failure).problem();
+                if (problem.code() == ErrorCode.NOT_LEADER && called.equals(router.leader(partition))) {
+                    router.askRefuser(called);
+                }
+                onFailure.accept(problem);
             }
             advance();
             return null;
