@@ -55,6 +55,10 @@ final class TableRoles implements AutoCloseable {
                 .serve(
                         Committer.APPEND,
                         (proposal, _) -> committer(proposal.tableId()).propose(proposal));
+        node.peers().serve(Committer.ANNOUNCE, (proposal, _) -> {
+            committer(proposal.tableId()).announce(proposal);
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
         node.peers()
                 .serve(
                         Committer.DEFINE,

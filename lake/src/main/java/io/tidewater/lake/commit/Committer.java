@@ -3,6 +3,7 @@ package io.tidewater.lake.commit;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.settings.LakeSettings;
@@ -30,6 +31,11 @@ public final class Committer implements AutoCloseable {
     /** How long a trickle's first file waits for those of other nodes, whose ticks and clocks differ. */
     private static final long GATHER_MILLIS = 750;
 
+    /** Sealers answer a new version with the rows that are awaited. The next commit waits this share of the last one's time for those. */
+    private static final int REST_DIVISOR = 16;
+
+    private static final long MAX_REST_MILLIS = 30;
+
     /**
      * A sealed file on its way to the committer.
      *
@@ -48,6 +54,11 @@ public final class Committer implements AutoCloseable {
                     300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class)
             .withDetours();
 
+
+    /** The same seal, sent as its upload starts so that the commit's own uploads can overlap that. See {@link Announcements}. */
+    public static final Method<Proposal, Empty> ANNOUNCE =
+            Method.of(307, "lake.announce", Method.Lane.BULK, Proposal.class, Empty.class);
+
     public static final Method<Definition, Verdict> DEFINE = Method.of(
                     301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class)
             .withDetours();
@@ -63,6 +74,7 @@ public final class Committer implements AutoCloseable {
     private final LongAdder commitMillis;
     private final Latency commitTimes;
     private final long periodMillis;
+    private final Announcements announcements = new Announcements();
     private volatile TableDefinition table;
     private volatile long tricklesUntilMillis = Long.MIN_VALUE;
 
@@ -70,6 +82,7 @@ public final class Committer implements AutoCloseable {
     private List<Request> queue = new ArrayList<>();
     private long queuedBytes;
     private long dueMillis = Long.MIN_VALUE;
+    private long restUntilMillis = Long.MIN_VALUE;
     private boolean closed;
 
     public Committer(
@@ -102,7 +115,16 @@ public final class Committer implements AutoCloseable {
         }
     }
 
+    public synchronized void announce(Proposal proposal) {
+        announcements.add(proposal.append(), offer(proposal));
+    }
+
     public CompletableFuture<Verdict> propose(Proposal proposal) {
+        CompletableFuture<Verdict> coming = announcements.confirm(proposal.append());
+        return coming == null ? offer(proposal) : coming;
+    }
+
+    private CompletableFuture<Verdict> offer(Proposal proposal) {
         if (proposal.revision() > table.revision()) {
             // Iceberg's schema must never be older than a file's.
             return refuse(ErrorCode.UNAVAILABLE, "has not heard of revision " + proposal.revision());
@@ -162,7 +184,11 @@ public final class Committer implements AutoCloseable {
 
     private synchronized long millisUntilDue() {
         long nowMillis = Threads.nowMillis();
-        return Math.max(dueMillis, nowMillis) - nowMillis;
+        return Math.max(Math.max(dueMillis, restUntilMillis), nowMillis) - nowMillis;
+    }
+
+    private synchronized void restAfter(long tookMillis) {
+        restUntilMillis = Threads.nowMillis() + Math.min(MAX_REST_MILLIS, tookMillis / REST_DIVISOR);
     }
 
     private long step() {
@@ -176,14 +202,20 @@ public final class Committer implements AutoCloseable {
         }
         long startMillis = Threads.nowMillis();
         try {
+            List<Change> changes = batch.stream().map(Request::change).toList();
+            List<Change> uploaded = new ArrayList<>(changes);
             TableWriter.Result result = writer.commit(
-                    table, batch.stream().map(Request::change).toList(), Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
+                    table,
+                    changes,
+                    () -> uploaded.removeAll(announcements.awaitUploads(changes)),
+                    Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
             long tookMillis = Threads.nowMillis() - startMillis;
+            restAfter(tookMillis);
             commitMillis.add(tookMillis);
             commitTimes.recordNanos(tookMillis * 1_000_000);
             onCommit.accept(result);
-            noteAbsent(result, batch);
+            noteAbsent(result, uploaded);
             for (int index = 0; index < batch.size(); index++) {
                 Request request = batch.get(index);
                 if (request.change().uploads().stream().anyMatch(result.absent()::contains)) {
@@ -210,9 +242,8 @@ public final class Committer implements AutoCloseable {
     }
 
     /** It may be this node that reaches a copy of the store, and it looks into that only while work of its own fails. */
-    private void noteAbsent(TableWriter.Result result, List<Request> batch) {
-        if (batch.stream()
-                .flatMap(request -> request.change().uploads().stream())
+    private void noteAbsent(TableWriter.Result result, List<Change> uploaded) {
+        if (uploaded.stream().flatMap(change -> change.uploads().stream())
                 .anyMatch(result.absent()::contains)) {
             finding.failed(refusal(ErrorCode.UNAVAILABLE, "does not find uploaded files in its store"));
         } else {

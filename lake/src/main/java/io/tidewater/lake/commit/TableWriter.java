@@ -116,7 +116,7 @@ public final class TableWriter {
             if (store.head(tableId, deadline).isEmpty()) {
                 CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
                 plan.offer(new Change.Define(table));
-                write(plan, null, List.of(), deadline);
+                write(plan, null, List.of(), () -> {}, deadline);
             }
             // An earlier attempt may have left its pointer in a copy.
             testimony.askAbout(Keys.pointer(tableId)).run();
@@ -129,8 +129,13 @@ public final class TableWriter {
      * committed all the same, now or later.
      */
     public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
+        return commit(table, changes, () -> {}, deadline);
+    }
+
+    /** @param beforeLook runs between each attempt's uploads and its look for them, and may wait for those of the changes */
+    Result commit(TableDefinition table, List<Change> changes, Runnable beforeLook, Deadline deadline) {
         return untilSettled(deadline, absent -> {
-            Result result = attempt(table, changes, absent, deadline);
+            Result result = attempt(table, changes, absent, beforeLook, deadline);
             return result == null ? null : result.lacking(absent);
         });
     }
@@ -154,7 +159,7 @@ public final class TableWriter {
 
     /** Null if the table turned out to have moved on. */
     private @Nullable Result attempt(
-            TableDefinition table, List<Change> changes, Set<String> absent, Deadline deadline) {
+            TableDefinition table, List<Change> changes, Set<String> absent, Runnable beforeLook, Deadline deadline) {
         boolean justRead = lastHead == null;
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
         Seen seen = testimony.hear(deadline);
@@ -200,7 +205,7 @@ public final class TableWriter {
             lastHead = head;
             return new Result(head.pointer().commit().version(), taken, List.of(), Set.of());
         }
-        return write(plan, head, taken, deadline);
+        return write(plan, head, taken, beforeLook, deadline);
     }
 
     /** A copy from before the table was created has no pointer. */
@@ -247,12 +252,12 @@ public final class TableWriter {
                 .toList();
         CommitPlan plan = new CommitPlan(base.relocated(copies), _ -> List.of(), settings);
         List<String> keys = copies.stream().map(ManifestRef::key).toList();
-        write(plan, commit.nonce(), keys, head, List.of(), Deadline.afterMillis(RELOCATE_MILLIS));
+        write(plan, commit.nonce(), keys, head, List.of(), () -> {}, Deadline.afterMillis(RELOCATE_MILLIS));
     }
 
     private @Nullable Result write(
-            CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
-        return write(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), head, taken, deadline);
+            CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Runnable beforeLook, Deadline deadline) {
+        return write(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), head, taken, beforeLook, deadline);
     }
 
     private @Nullable Result write(
@@ -261,6 +266,7 @@ public final class TableWriter {
             List<String> uploads,
             TableStore.@Nullable Head head,
             List<Boolean> taken,
+            Runnable beforeLook,
             Deadline deadline) {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next = plan.prepare(nonce, System.currentTimeMillis(), objects::locationOf);
@@ -268,6 +274,7 @@ public final class TableWriter {
             objects.put(object.getKey(), object.getValue(), deadline);
             return object.getKey();
         });
+        beforeLook.run();
         Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
         List<String> newKeys = Stream.concat(uploads.stream(), next.objects().keySet().stream())
                 .toList();

@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Names and uploads the data files that this node writes, and fetches those that its cache cannot hold. */
 public final class Uploader {
@@ -78,8 +79,16 @@ public final class Uploader {
     /** Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan. */
     public DataFile upload(
             long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
+        return upload(tableId, basis, level, written, priority, _ -> {});
+    }
+
+    /** @param onStart is told beforehand what this returns if it succeeds */
+    public DataFile upload(
+            long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority, Consumer<DataFile> onStart) {
         String key =
                 Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
+        DataFile file = Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
+        onStart.accept(file);
         store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
         try {
             cache.adopt(key, written.file());
@@ -87,6 +96,6 @@ public final class Uploader {
             // The store has the file, so a full cache costs only a later download.
             Trouble.report("Caching " + key, e);
         }
-        return Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
+        return file;
     }
 }

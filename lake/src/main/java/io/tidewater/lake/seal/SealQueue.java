@@ -34,6 +34,12 @@ public final class SealQueue {
     /** A file that is not in the store this long after its rows were taken is overdue. */
     static final long OVERDUE_MILLIS = 30_000;
 
+    /** A seal of up to this size is encoded in milliseconds, and its upload is like those of a commit. */
+    private static final long SMALL_BYTES = 2 << 20;
+
+    /** After a small upload that took longer, none is announced until one has been quicker, since it would hold up other nodes' rows. */
+    private static final long SLOW_UPLOAD_MILLIS = 400;
+
     private static final long REMINDER_MILLIS = 5_000;
     private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
@@ -55,6 +61,8 @@ public final class SealQueue {
         final long bytes;
         final boolean trickle;
         Change.@Nullable Append uploaded;
+        boolean announced;
+        long uploadMillis = NEVER;
         boolean sent;
         long answeredVersion = NEVER;
         long remindAtMillis;
@@ -67,6 +75,10 @@ public final class SealQueue {
             this.bytes = bytes;
             spans.forEach(span -> partitions.set(span.partition()));
         }
+
+        boolean isSlowAt(long nowMillis) {
+            return nowMillis - uploadMillis > SLOW_UPLOAD_MILLIS;
+        }
     }
 
     private final LakeSettings settings;
@@ -78,6 +90,11 @@ public final class SealQueue {
     /** The last take left rows behind that should not wait anew. */
     private boolean hasRest;
 
+    /** A version has come while rows were awaited, so the next commit is about to start. */
+    private boolean isCommitDue;
+
+    private long seenVersion;
+    private boolean uploadsSlowly;
     private boolean trickleDue;
     private long phaseMillis;
     private long rowsSinceMillis = NEVER;
@@ -148,7 +165,9 @@ public final class SealQueue {
         if (seals.size() >= MAX_IN_FLIGHT || nowMillis < pausedUntilMillis) {
             return false;
         }
-        if (urgent && (seals.isEmpty() || restMillis >= settings.sealGapMillis())) {
+        // A small seal makes the next commit if it is taken when the last one ends. Taken before, it would only leave out later rows.
+        boolean followsCommits = !uploadsSlowly && waitingBytes <= SMALL_BYTES && !seals.isEmpty() && seals.getLast().announced;
+        if (urgent && (seals.isEmpty() || (followsCommits ? isCommitDue : restMillis >= settings.sealGapMillis()))) {
             return true;
         }
         if (waitingBytes <= 0) {
@@ -204,10 +223,32 @@ public final class SealQueue {
                         || rowsSinceMillis <= nowMillis - settings.sealIntervalMillis());
         rowsSinceMillis = NEVER;
         urgent &= isCutShort;
+        isCommitDue &= isCutShort;
         if (!spans.isEmpty()) {
             seals.add(new Seal(++lastId, spans, bytes, trickleDue, nowMillis));
         }
         return lastId;
+    }
+
+    /** Notes that the upload of a seal's only file starts, and returns whether to announce the seal. */
+    boolean uploading(long sealId, long nowMillis) {
+        Seal seal = find(sealId).orElse(null);
+        if (seal == null || seal.bytes > SMALL_BYTES || seal.uploadMillis != NEVER) {
+            return false;
+        }
+        seal.uploadMillis = nowMillis;
+        seal.announced = !uploadsSlowly
+                && !seal.trickle
+                && seals.stream()
+                        .takeWhile(earlier -> earlier.id < sealId)
+                        .allMatch(earlier -> earlier.sent || (earlier.announced && !earlier.isSlowAt(nowMillis)));
+        return seal.announced;
+    }
+
+    void timeUpload(long sealId, long nowMillis) {
+        find(sealId)
+                .filter(seal -> seal.uploadMillis != NEVER)
+                .ifPresent(seal -> uploadsSlowly = seal.isSlowAt(nowMillis));
     }
 
     public void uploaded(long sealId, Change.Append append) {
@@ -268,6 +309,7 @@ public final class SealQueue {
     public void sendAgain() {
         round++;
         for (Seal seal : seals) {
+            seal.announced = false;
             seal.sent = false;
             seal.answeredVersion = NEVER;
         }
@@ -275,6 +317,8 @@ public final class SealQueue {
 
     /** Settles seals against the newest known version, and returns how many were lost. */
     public int settle(Root root) {
+        isCommitDue |= urgent && root.version() > seenVersion;
+        seenVersion = root.version();
         while (!seals.isEmpty() && covers(root, seals.getFirst())) {
             seals.removeFirst();
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -146,11 +147,12 @@ public final class SealWriter implements AutoCloseable {
      * Blocks until the file is in the store, however long an outage lasts, or until it is no longer wanted.
      *
      * @param trouble hears of each failed upload that is tried again
+     * @param onStart hears of each attempt's file before it is in the store
      */
     DataFile store(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble, Consumer<DataFile> onStart) {
         try {
-            DataFile file = upload(tableId, written, basis, wanted, trouble);
+            DataFile file = upload(tableId, written, basis, wanted, trouble, onStart);
             files.increment();
             rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
@@ -166,10 +168,10 @@ public final class SealWriter implements AutoCloseable {
     }
 
     private DataFile upload(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble, Consumer<DataFile> onStart) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
-        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
+        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority, onStart);
         while (true) {
             try {
                 return uploads.run(tableId, written.sizeBytes(), upload);

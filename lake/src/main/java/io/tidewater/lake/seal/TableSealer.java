@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -433,12 +434,19 @@ public final class TableSealer implements AutoCloseable {
         List<Change.Span> spans = Change.Span.of(deltas);
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
-                        (written, state) -> new Change.Append(spans, state, store(written)),
+                        (written, state) -> {
+ Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
+   ? file -> post(() -> announce(queue, sealId, new Change.Append(spans, state, List.of(file)))) : _ -> {};
+ return new Change.Append(spans, state, store(written, onStart));
+},
                         services.threads())
                 .whenComplete((append, failure) -> {
                     if (failure == null) {
                         uploading.succeeded();
-                        post(() -> queue.uploaded(sealId, append));
+                        post(() -> {
+queue.timeUpload(sealId, Threads.nowMillis());
+queue.uploaded(sealId, append);
+});
                     } else {
                         uploading.failed(failure);
                         post(() -> queue.failed(sealId, Threads.nowMillis()));
@@ -446,18 +454,27 @@ public final class TableSealer implements AutoCloseable {
                 });
     }
 
-    private List<FileEntry> store(List<ParquetFiles.Written> written) {
+    private List<FileEntry> store(List<ParquetFiles.Written> written, Consumer<FileEntry> onStart) {
         try {
-            return Threads.inParallel(written, this::store);
+            return Threads.inParallel(written, file -> store(file, onStart));
         } catch (RuntimeException e) {
             written.forEach(Uploader::discard);
             throw e;
         }
     }
 
-    private FileEntry store(ParquetFiles.Written written) {
-        DataFile file = services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading);
-        return new FileEntry(file, Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT), 0, 0);
+    private FileEntry store(ParquetFiles.Written written, Consumer<FileEntry> onStart) {
+        int day = Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT);
+        Consumer<DataFile> starting = file -> onStart.accept(new FileEntry(file, day, 0, 0));
+        return new FileEntry(
+                services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading, starting), day, 0, 0);
+    }
+
+    private void announce(SealQueue queue, long sealId, Change.Append append) {
+        if (queue.uploading(sealId, Threads.nowMillis()) && placement != null) {
+            Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, append, false);
+            services.node().peers().send(placement.committer(), Committer.ANNOUNCE, proposal);
+        }
     }
 
     private long knownVersion() {
