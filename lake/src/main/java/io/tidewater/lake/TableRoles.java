@@ -55,8 +55,12 @@ final class TableRoles implements AutoCloseable {
                 .serve(
                         Committer.APPEND,
                         (proposal, _) -> committer(proposal.tableId()).propose(proposal));
-        node.peers().serve(Committer.ANNOUNCE, (proposal, _) -> {
-            committer(proposal.tableId()).announce(proposal);
+        node.peers().serve(Committer.ANNOUNCE, (proposal, sender) -> {
+            committer(proposal.tableId()).announce(proposal, sender);
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
+        node.peers().serve(Committer.EXPECT, (intent, sender) -> {
+            committer(intent.tableId()).expect(sender);
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         node.peers()

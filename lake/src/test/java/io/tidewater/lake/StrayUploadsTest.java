@@ -14,8 +14,10 @@ import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,36 @@ class StrayUploadsTest {
 
             cluster.writeDurably(1, 5, 6);
 
+            assertWhole(cluster);
+        }
+    }
+
+    /** The file's upload starts only once the commit's own have, and may then fail or outlast the committer's patience. */
+    @ParameterizedTest
+    @ValueSource(strings = {"is quick", "is late", "fails"})
+    void anAnnouncedSealIsCommittedOnceAndOnlyWithItsFile(String upload) {
+        try (LakeCluster cluster = start(false)) {
+            AtomicBoolean hasManifest = new AtomicBoolean();
+            AtomicBoolean hasLooked = new AtomicBoolean();
+            cluster.store.afterPut = key -> hasManifest.compareAndSet(false, key.endsWith(".manifest0.avro"));
+            cluster.store.beforeLook = key -> hasLooked.compareAndSet(false, key.endsWith(".parquet"));
+            CompletableFuture<Integer> filesBeforeUpload = new CompletableFuture<>();
+            cluster.store.beforeUpload = _ -> {
+                if (!strayed.getAndSet(true)) {
+                    await("the commit has begun", upload.equals("is late") ? hasLooked::get : hasManifest::get);
+                    Threads.backOff(50);
+                    filesBeforeUpload.complete(cluster.currentFiles().size());
+                    if (upload.equals("fails")) {
+                        throw FaultyStore.unavailable();
+                    }
+                }
+            };
+
+            cluster.writeDurably(1, 5, 6);
+
+            assertThat(filesBeforeUpload).isCompletedWithValue(0);
+            assertThat(cluster.currentFiles()).hasSize(1);
+            assertThat(cluster.node(1).metric("lake_sealed_files_total")).isEqualTo(1);
             assertWhole(cluster);
         }
     }

@@ -14,7 +14,9 @@ import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -31,10 +33,10 @@ public final class Committer implements AutoCloseable {
     /** How long a trickle's first file waits for those of other nodes, whose ticks and clocks differ. */
     private static final long GATHER_MILLIS = 750;
 
-    /** Sealers answer a new version with the rows that are awaited. The next commit waits this share of the last one's time for those. */
-    private static final int REST_DIVISOR = 16;
+    /** The next commit waits at most this share of the last one's time for the seals that it expects. */
+    private static final int REST_DIVISOR = 4;
 
-    private static final long MAX_REST_MILLIS = 30;
+    private static final long MAX_REST_MILLIS = 100;
 
     /**
      * A sealed file on its way to the committer.
@@ -43,6 +45,9 @@ public final class Committer implements AutoCloseable {
      * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
      */
     public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle) {}
+
+    /** The sender holds back awaited rows, and will announce them once it hears of the next version. */
+    public record Intent(long tableId) {}
 
     /** A later definition, which the controller may not have published yet. */
     public record Definition(TableDefinition table, long incarnation) {}
@@ -54,10 +59,12 @@ public final class Committer implements AutoCloseable {
                     300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class)
             .withDetours();
 
-
     /** The same seal, sent as its upload starts so that the commit's own uploads can overlap that. See {@link Announcements}. */
     public static final Method<Proposal, Empty> ANNOUNCE =
             Method.of(307, "lake.announce", Method.Lane.BULK, Proposal.class, Empty.class);
+
+    public static final Method<Intent, Empty> EXPECT =
+            Method.of(308, "lake.expect", Method.Lane.BULK, Intent.class, Empty.class);
 
     public static final Method<Definition, Verdict> DEFINE = Method.of(
                     301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class)
@@ -83,6 +90,11 @@ public final class Committer implements AutoCloseable {
     private long queuedBytes;
     private long dueMillis = Long.MIN_VALUE;
     private long restUntilMillis = Long.MIN_VALUE;
+
+    /** The nodes whose seals are to come when the running commit ends, and those whose seals are to come now. */
+    private Set<String> expected = new HashSet<>();
+
+    private Set<String> awaited = new HashSet<>();
     private boolean closed;
 
     public Committer(
@@ -115,7 +127,13 @@ public final class Committer implements AutoCloseable {
         }
     }
 
-    public synchronized void announce(Proposal proposal) {
+    public synchronized void expect(String node) {
+        expected.add(node);
+    }
+
+    public synchronized void announce(Proposal proposal, String node) {
+        expected.remove(node);
+        awaited.remove(node);
         announcements.add(proposal.append(), offer(proposal));
     }
 
@@ -184,11 +202,13 @@ public final class Committer implements AutoCloseable {
 
     private synchronized long millisUntilDue() {
         long nowMillis = Threads.nowMillis();
-        return Math.max(Math.max(dueMillis, restUntilMillis), nowMillis) - nowMillis;
+        return Math.max(Math.max(dueMillis, awaited.isEmpty() ? nowMillis : restUntilMillis), nowMillis) - nowMillis;
     }
 
     private synchronized void restAfter(long tookMillis) {
         restUntilMillis = Threads.nowMillis() + Math.min(MAX_REST_MILLIS, tookMillis / REST_DIVISOR);
+        awaited = expected;
+        expected = new HashSet<>();
     }
 
     private long step() {
@@ -243,8 +263,7 @@ public final class Committer implements AutoCloseable {
 
     /** It may be this node that reaches a copy of the store, and it looks into that only while work of its own fails. */
     private void noteAbsent(TableWriter.Result result, List<Change> uploaded) {
-        if (uploaded.stream().flatMap(change -> change.uploads().stream())
-                .anyMatch(result.absent()::contains)) {
+        if (uploaded.stream().flatMap(change -> change.uploads().stream()).anyMatch(result.absent()::contains)) {
             finding.failed(refusal(ErrorCode.UNAVAILABLE, "does not find uploaded files in its store"));
         } else {
             finding.succeeded();

@@ -256,7 +256,11 @@ public final class TableWriter {
     }
 
     private @Nullable Result write(
-            CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Runnable beforeLook, Deadline deadline) {
+            CommitPlan plan,
+            TableStore.@Nullable Head head,
+            List<Boolean> taken,
+            Runnable beforeLook,
+            Deadline deadline) {
         return write(plan, ThreadLocalRandom.current().nextLong(), plan.uploads(), head, taken, beforeLook, deadline);
     }
 

@@ -84,7 +84,12 @@ public final class Uploader {
 
     /** @param onStart is told beforehand what this returns if it succeeds */
     public DataFile upload(
-            long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority, Consumer<DataFile> onStart) {
+            long tableId,
+            long basis,
+            int level,
+            ParquetFiles.Written written,
+            ObjectStore.Priority priority,
+            Consumer<DataFile> onStart) {
         String key =
                 Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
         DataFile file = Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());

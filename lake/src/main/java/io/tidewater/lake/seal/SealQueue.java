@@ -93,6 +93,8 @@ public final class SealQueue {
     /** A version has come while rows were awaited, so the next commit is about to start. */
     private boolean isCommitDue;
 
+    private boolean isHolding;
+    private boolean hasToldOfHolding;
     private long seenVersion;
     private boolean uploadsSlowly;
     private boolean trickleDue;
@@ -165,11 +167,14 @@ public final class SealQueue {
         if (seals.size() >= MAX_IN_FLIGHT || nowMillis < pausedUntilMillis) {
             return false;
         }
-        // A small seal makes the next commit if it is taken when the last one ends. Taken before, it would only leave out later rows.
-        boolean followsCommits = !uploadsSlowly && waitingBytes <= SMALL_BYTES && !seals.isEmpty() && seals.getLast().announced;
+        // A small seal makes the next commit if it is taken when the last one ends. Taken before, it would only leave
+        // out later rows.
+        boolean followsCommits =
+                !uploadsSlowly && waitingBytes <= SMALL_BYTES && !seals.isEmpty() && seals.getLast().announced;
         if (urgent && (seals.isEmpty() || (followsCommits ? isCommitDue : restMillis >= settings.sealGapMillis()))) {
             return true;
         }
+        isHolding |= urgent && followsCommits;
         if (waitingBytes <= 0) {
             return seals.isEmpty() && restMillis >= PROBE_MILLIS;
         }
@@ -189,6 +194,13 @@ public final class SealQueue {
         dueMillis = ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
         trickleDue = nowMillis >= dueMillis;
         return trickleDue;
+    }
+
+    /** True once after {@link #shouldTake} has begun to hold awaited rows back for the next commit. */
+    boolean tellsOfHolding() {
+        boolean tells = isHolding && !hasToldOfHolding;
+        hasToldOfHolding = isHolding;
+        return tells;
     }
 
     /** When time alone makes due the rows that {@link #shouldTake} last left waiting. It has passed if they wait for something else. */
@@ -224,6 +236,8 @@ public final class SealQueue {
         rowsSinceMillis = NEVER;
         urgent &= isCutShort;
         isCommitDue &= isCutShort;
+        isHolding = false;
+        hasToldOfHolding = false;
         if (!spans.isEmpty()) {
             seals.add(new Seal(++lastId, spans, bytes, trickleDue, nowMillis));
         }

@@ -150,7 +150,12 @@ public final class SealWriter implements AutoCloseable {
      * @param onStart hears of each attempt's file before it is in the store
      */
     DataFile store(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble, Consumer<DataFile> onStart) {
+            long tableId,
+            ParquetFiles.Written written,
+            LongSupplier basis,
+            BooleanSupplier wanted,
+            Trouble trouble,
+            Consumer<DataFile> onStart) {
         try {
             DataFile file = upload(tableId, written, basis, wanted, trouble, onStart);
             files.increment();
@@ -168,7 +173,12 @@ public final class SealWriter implements AutoCloseable {
     }
 
     private DataFile upload(
-            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble, Consumer<DataFile> onStart) {
+            long tableId,
+            ParquetFiles.Written written,
+            LongSupplier basis,
+            BooleanSupplier wanted,
+            Trouble trouble,
+            Consumer<DataFile> onStart) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_QUICK_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
         Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority, onStart);

@@ -258,6 +258,9 @@ public final class TableSealer implements AutoCloseable {
         boolean blocked =
                 !chains.isEmpty() && services.catalog().store().objects().isKnownDown();
         boolean asksLog = queue.shouldTake(load, Threads.nowMillis()) && !blocked;
+        if (queue.tellsOfHolding()) {
+            services.node().peers().send(latest.committer(), Committer.EXPECT, new Committer.Intent(tableId));
+        }
         boolean hasGrown = load.tableBytes() != chain.seenBytes;
         chain.seenBytes = load.tableBytes();
         if (asksLog && load.tableBytes() > 0 && chain.place == null) {
@@ -435,18 +438,20 @@ public final class TableSealer implements AutoCloseable {
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
                         (written, state) -> {
- Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
-   ? file -> post(() -> announce(queue, sealId, new Change.Append(spans, state, List.of(file)))) : _ -> {};
- return new Change.Append(spans, state, store(written, onStart));
-},
+                            Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
+                                    ? file -> post(() ->
+                                            announce(queue, sealId, new Change.Append(spans, state, List.of(file))))
+                                    : _ -> {};
+                            return new Change.Append(spans, state, store(written, onStart));
+                        },
                         services.threads())
                 .whenComplete((append, failure) -> {
                     if (failure == null) {
                         uploading.succeeded();
                         post(() -> {
-queue.timeUpload(sealId, Threads.nowMillis());
-queue.uploaded(sealId, append);
-});
+                            queue.timeUpload(sealId, Threads.nowMillis());
+                            queue.uploaded(sealId, append);
+                        });
                     } else {
                         uploading.failed(failure);
                         post(() -> queue.failed(sealId, Threads.nowMillis()));
@@ -467,7 +472,10 @@ queue.uploaded(sealId, append);
         int day = Objects.requireNonNullElse(written.day(), FileEntry.UNSPLIT);
         Consumer<DataFile> starting = file -> onStart.accept(new FileEntry(file, day, 0, 0));
         return new FileEntry(
-                services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading, starting), day, 0, 0);
+                services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading, starting),
+                day,
+                0,
+                0);
     }
 
     private void announce(SealQueue queue, long sealId, Change.Append append) {

@@ -43,6 +43,31 @@ class SealQueueTest {
     }
 
     @Test
+    void behindAnAnnouncedSealAFewAwaitedRowsAreTakenWhenACommitEnds() {
+        take(0, 5, 0);
+        assertThat(queue.uploading(1, 0)).isTrue();
+        assertThat(queue.uploading(1, 0)).as("a second attempt").isFalse();
+        queue.hurry();
+        assertThat(queue.shouldTake(SOME_ROWS, 300)).isFalse();
+        assertThat(List.of(queue.tellsOfHolding(), queue.tellsOfHolding())).containsExactly(true, false);
+        assertThat(queue.shouldTake(new SealQueue.Load(3 << 20, 3 << 20, 0), 300))
+                .isTrue();
+        queue.settle(endingAt(1));
+        assertThat(queue.shouldTake(SOME_ROWS, 1)).isTrue();
+    }
+
+    @Test
+    void noSealIsAnnouncedAfterASlowUploadUntilOneIsQuick() {
+        long[] tookMillis = {2_000, 50, 50};
+        for (int seal = 1; seal <= 3; seal++) {
+            take(seal - 1, seal, 0);
+            assertThat(queue.uploading(seal, 0)).isEqualTo(seal != 2);
+            queue.timeUpload(seal, tookMillis[seal - 1]);
+            queue.toSend(0);
+        }
+    }
+
+    @Test
     void nodesSealATrickleTogetherWheneverItsRowsCame() {
         for (long firstRowMillis : new long[] {0, 9_000, 18_000}) {
             SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s", "seal.max_bytes", "64MiB"), 0);

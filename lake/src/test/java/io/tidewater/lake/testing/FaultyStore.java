@@ -37,6 +37,9 @@ public class FaultyStore extends MemoryObjectStore {
     /** Runs after a plain PUT has been applied and before it returns. It may block or throw. */
     public volatile Consumer<String> afterPut = _ -> {};
 
+    /** Runs before a file is uploaded. It may block or throw. */
+    public volatile Consumer<String> beforeUpload = _ -> {};
+
     /** Runs before a GET. It may block or throw. */
     public volatile Consumer<String> beforeGet = _ -> {};
 
@@ -102,6 +105,7 @@ public class FaultyStore extends MemoryObjectStore {
     @Override
     public void putFile(String key, CheckedFile file, Deadline deadline) {
         refuseIf(refusesUploads);
+        beforeUpload.accept(key);
         super.putFile(key, file, deadline);
     }
 
