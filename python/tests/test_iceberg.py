@@ -1,5 +1,6 @@
 """An outside Iceberg reader sees exactly the durable rows."""
 
+import time
 import uuid
 from decimal import Decimal
 
@@ -11,6 +12,8 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.expressions import GreaterThan
 from samples import COLUMNS, EMPTY, FULL
+
+from tidewater import TidewaterError
 
 
 @pytest.fixture
@@ -185,3 +188,27 @@ def test_every_error_of_the_catalog_has_iceberg_s_form(cluster, method, path, st
 
     error = answer.json()["error"]
     assert (answer.status, error["code"], error["type"]) == (status, status, kind)
+
+
+def test_erased_rows_leave_earlier_cuts_and_the_files_that_outside_readers_get(cluster, client, catalog, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 2)")
+    client.query(f"INSERT INTO {table} VALUES (1), (2)")
+    before = client.query(f"FROM {table}").cut
+
+    client.query(f"ERASE FROM {table} WHERE id = $1", [1])
+
+    with pytest.raises(TidewaterError, match="without_erased"):
+        client.query(f"FROM {table}", at=before)
+    assert client.query(f"FROM {table}", at=before, without_erased=True).to_dicts() == [{"id": 2}]
+    assert cluster.run("sql", f"--at={before}", "--without-erased", "--format=csv", f"FROM {table}").split() == [
+        "id",
+        "2",
+    ]
+    deadline = time.monotonic() + 60
+    while (
+        urllib3.request("GET", f"{cluster.urls[1]}/iceberg/v1/namespaces/default/tables/{table}", retries=False).status
+        == 503
+    ):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert catalog.load_table(f"default.{table}").scan(selected_fields=("id",)).to_arrow().to_pylist() == [{"id": 2}]

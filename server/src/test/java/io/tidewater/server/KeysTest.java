@@ -101,6 +101,19 @@ class KeysTest {
     }
 
     @Test
+    void eraseNeedsARightOfItsOwn() {
+        createTables("wiped");
+        sql(ADMIN, "INSERT INTO wiped VALUES (1)").ok();
+        String eraser = key("eraser", "erase", "wiped");
+
+        for (String right : List.of("read", "write", "delete")) {
+            expect(false, sql(key("other", right, "wiped"), "ERASE FROM wiped"));
+        }
+        expect(false, sql(eraser, "DELETE FROM wiped"));
+        assertThat(sql(eraser, "ERASE FROM wiped").ok().get("rows").asInt()).isOne();
+    }
+
+    @Test
     void aPrincipalsProducersAreItsOwnAndOutliveItsKeys() {
         createTables("shared");
         String first = key("alice", "write", "shared");

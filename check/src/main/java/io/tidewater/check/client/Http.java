@@ -133,6 +133,9 @@ public final class Http implements Sql, AutoCloseable {
         if (question.since() != null) {
             arguments.put("since", List.of(question.since()));
         }
+        if (question.withoutErased()) {
+            arguments.put("without_erased", true);
+        }
         if (question.changes()) {
             arguments.put("changes", true);
         }

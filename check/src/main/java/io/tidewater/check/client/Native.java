@@ -54,6 +54,7 @@ public final class Native implements Sql, AutoCloseable {
                 : query.at(question.atTokens().stream().map(Token::parse).toArray(Token[]::new));
         query = question.since() == null ? query : query.since(Token.parse(question.since()));
         query = question.changes() ? query.changes() : query;
+        query = question.withoutErased() ? query.withoutErased() : query;
         query = question.follow() == null
                 ? query
                 : query.follow(Level.valueOf(question.follow().name()));

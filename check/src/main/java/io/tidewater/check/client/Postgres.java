@@ -59,6 +59,7 @@ public final class Postgres implements Sql, AutoCloseable {
             set(connection, "at", question.at());
             set(connection, "since", question.since());
             set(connection, "changes", question.changes() ? "on" : null);
+            set(connection, "without_erased", question.withoutErased() ? "on" : null);
             return question.parameters().isEmpty()
                     ? select(connection, question.sql())
                     : selectPrepared(connection, question);

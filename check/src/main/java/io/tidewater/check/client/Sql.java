@@ -27,7 +27,8 @@ public interface Sql {
             boolean staleOk,
             @Nullable String since,
             @Nullable Level follow,
-            boolean changes) {
+            boolean changes,
+            boolean withoutErased) {
         public static final String TOKEN_SEPARATOR = ",";
 
         public Question(
@@ -43,7 +44,7 @@ public interface Sql {
                 boolean staleOk,
                 @Nullable String since,
                 @Nullable Level follow) {
-            this(sql, parameters, after, at, staleOk, since, follow, false);
+            this(sql, parameters, after, at, staleOk, since, follow, false, false);
         }
 
         public Question(String sql, @Nullable String after, @Nullable String at, boolean staleOk) {

@@ -286,12 +286,16 @@ public sealed interface Event {
     /** A DELETE of one feeder's rows. No write is in doubt meanwhile, and if it is left in doubt itself, the table is used no more. */
     record KeyedDelete(Call call, String table, int feeder, long rows) implements Exchange {}
 
+    /** An ERASE of one meter's rows, on the same terms. */
+    record KeyedErase(Call call, String table, int meter, long rows) implements Exchange {}
+
     /**
      * A read of that table. Every write that its cut can have was acknowledged before it.
      *
      * @param subject the meter or feeder, if its form names one
      * @param since given if it reads changes
      * @param cut the positions of the cut that came with the answer
+     * @param erasesAfterCut how many ERASEs have come since {@code at} was given, unless the read asked to do without their rows
      * @param acrossRestore whether {@code at} is from an earlier era
      * @param hash see {@link Reading#hashOf}
      */
@@ -305,6 +309,7 @@ public sealed interface Event {
             long @Nullable [] cut,
             int deletesBeforeSince,
             int deletesBeforeCut,
+            int erasesAfterCut,
             boolean acrossRestore,
             int lines,
             long hash)

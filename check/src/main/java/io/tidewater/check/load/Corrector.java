@@ -7,6 +7,7 @@ import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
 import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
@@ -19,13 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes versions of the same keys to all partitions of a table with a primary key, and deletes some. It reads the table, its view, its search and
+ * Writes versions of the same keys to all partitions of a table with a primary key, and deletes and erases some. It reads the table, its view, its search and
  * their changes, at fresh cuts and at random earlier ones. After a restore it reads some old cuts, and goes on with a new table.
  */
 final class Corrector {
@@ -38,12 +40,13 @@ final class Corrector {
     private static final int READS_AFTER_RESTORE = 12;
     private static final int DURABLE_ONE_IN = 16;
     private static final int BATCHES_PER_DELETE = 6;
+    private static final int BATCHES_PER_ERASE = 9;
 
     /** It makes a search of an older table too large to be resolved in Java. */
     private static final String PADDING = " pad".repeat(250);
 
-    /** @param deletes how many had returned when it was given */
-    private record Cut(String token, long[] positions, int deletes) {}
+    /** @param deletes how many had returned when it was given, and likewise {@code erases} */
+    private record Cut(String token, long[] positions, int deletes, int erases) {}
 
     private final Session session;
     private final SplittableRandom random;
@@ -58,6 +61,7 @@ final class Corrector {
     private int era;
     private int batches;
     private int deletes;
+    private int erases;
     private int readsAfterRestore;
 
     Corrector(Session session, SplittableRandom random) {
@@ -75,7 +79,9 @@ final class Corrector {
         boolean isRestored = session.history.era() != era;
         // While a write is in doubt, only the cuts from before it have known rows.
         boolean isSettled = !isRestored && write(name);
-        if (isSettled && batches % BATCHES_PER_DELETE == 0 && !delete(name)) {
+        if (isSettled
+                && ((batches % BATCHES_PER_DELETE == 0 && !delete(name))
+                        || (batches % BATCHES_PER_ERASE == 0 && !erase(name)))) {
             abandon(name);
             return;
         }
@@ -96,19 +102,30 @@ final class Corrector {
     /** Returns whether its outcome is known. */
     private boolean delete(String name) {
         int feeder = random.nextInt(Reading.FEEDERS);
-        Map<String, ?> arguments = Map.of("sql", "DELETE FROM %s WHERE feeder = %d".formatted(name, feeder));
-        Call call = session.history
-                .record(era, () -> {
-                    Reply reply = session.http.post(writtenOn, "/v1/sql", arguments, DELETE_MILLIS);
-                    return new KeyedDelete(
-                            reply.call(),
-                            name,
-                            feeder,
-                            reply.body().path("rows").asLong());
-                })
-                .call();
+        Call call = remove(
+                "DELETE FROM %s WHERE feeder = %d".formatted(name, feeder),
+                (made, rows) -> new KeyedDelete(made, name, feeder, rows));
         deletes += call.succeeded() ? 1 : 0;
         return call.succeeded() || call.addedNothing();
+    }
+
+    /** Likewise. */
+    private boolean erase(String name) {
+        int meter = random.nextInt(Reading.METERS);
+        Call call = remove(
+                "ERASE FROM %s WHERE meter = %d".formatted(name, meter),
+                (made, rows) -> new Event.KeyedErase(made, name, meter, rows));
+        erases += call.succeeded() ? 1 : 0;
+        return call.succeeded() || call.addedNothing();
+    }
+
+    private Call remove(String sql, BiFunction<Call, Long, Event.Exchange> event) {
+        return session.history
+                .record(era, () -> {
+                    Reply reply = session.http.post(writtenOn, "/v1/sql", Map.of("sql", sql), DELETE_MILLIS);
+                    return event.apply(reply.call(), reply.body().path("rows").asLong());
+                })
+                .call();
     }
 
     private void create(String name) {
@@ -129,6 +146,7 @@ final class Corrector {
         era = session.history.era();
         batches = 0;
         deletes = 0;
+        erases = 0;
         readsAfterRestore = 0;
         cuts.clear();
     }
@@ -179,7 +197,7 @@ final class Corrector {
     }
 
     private void keep(String token) {
-        cuts.add(new Cut(token, Token.parse(token).cuts().getFirst().positions(), deletes));
+        cuts.add(new Cut(token, Token.parse(token).cuts().getFirst().positions(), deletes, erases));
     }
 
     private void read(String name, @Nullable Cut at) {
@@ -188,6 +206,9 @@ final class Corrector {
         List<Cut> earlier =
                 cuts.stream().filter(cut -> at == null || isWithin(cut, at)).toList();
         Cut since = earlier.isEmpty() || random.nextBoolean() ? null : Session.any(earlier, random);
+        int now = at == null ? era : session.history.era();
+        // A restore can undo an ERASE, so only the answer that the cut first gave is known then.
+        boolean withoutErased = now == era && random.nextInt(4) > 0;
         Question question = new Question(
                 sqlOf(form, name, subject, since == null ? "1" : "_sign"),
                 List.of(),
@@ -196,8 +217,9 @@ final class Corrector {
                 false,
                 since == null ? null : since.token(),
                 null,
-                since != null);
-        int now = at == null ? era : session.history.era();
+                since != null,
+                withoutErased);
+
         session.history.within(now, () -> {
             Answer answer = Session.any(interfaces, random).ask(session.anyNode(random), question);
             List<List<Long>> lines = answer.rows()
@@ -214,6 +236,7 @@ final class Corrector {
                     answer.positions(),
                     since == null ? 0 : since.deletes(),
                     at == null ? deletes : at.deletes(),
+                    at == null || withoutErased ? 0 : erases - at.erases(),
                     now != era,
                     lines.size(),
                     Reading.hashOf(lines)));

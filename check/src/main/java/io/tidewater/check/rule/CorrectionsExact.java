@@ -1,6 +1,7 @@
 package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.KeyedDelete;
 import io.tidewater.check.history.Event.KeyedRead;
 import io.tidewater.check.history.Event.KeyedWrite;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * A table with a primary key, its view and its search show each key's highest version at the cut, unless that was deleted. Its changes are the difference
- * between two cuts.
+ * between two cuts. An erased row is as if it had never been written, but an earlier cut lacks it only if the read has asked for that.
  */
 final class CorrectionsExact implements Rule {
     private static final Comparator<Row> RANK = Comparator.<Row>comparingInt(row -> row.reading.version())
@@ -33,7 +34,10 @@ final class CorrectionsExact implements Rule {
     private final Map<String, Set<Row>> tables = new HashMap<>();
 
     /** By table, the rows that each DELETE found. */
-    private final Map<String, List<List<Reading>>> deletes = new HashMap<>();
+    private final Map<String, List<List<Row>>> deletes = new HashMap<>();
+
+    /** Likewise for each ERASE. */
+    private final Map<String, List<Set<Row>>> erases = new HashMap<>();
 
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {
@@ -47,14 +51,22 @@ final class CorrectionsExact implements Rule {
             }
             case KeyedDelete delete
             when delete.call().succeeded() -> {
-                List<List<Reading>> earlier = deletesOf(delete.table());
-                earlier.add(live(delete.table(), List.copyOf(rowsOf(delete.table())), earlier.size()).stream()
-                        .map(Row::reading)
-                        .filter(reading -> reading.feeder() == delete.feeder())
+                List<List<Row>> earlier = deletesOf(delete.table());
+                earlier.add(live(delete.table(), List.copyOf(unerased(delete.table(), 0)), earlier.size()).stream()
+                        .filter(row -> row.reading.feeder() == delete.feeder())
                         .toList());
                 if (earlier.getLast().size() != delete.rows()) {
                     violations.add("A DELETE of %d rows counts %d"
                             .formatted(earlier.getLast().size(), delete.rows()));
+                }
+            }
+            case Event.KeyedErase erase
+            when erase.call().succeeded() -> {
+                Set<Row> found = unerased(erase.table(), 0);
+                found.removeIf(row -> row.reading.meter() != erase.meter());
+                erases.computeIfAbsent(erase.table(), _ -> new ArrayList<>()).add(found);
+                if (found.size() != erase.rows()) {
+                    violations.add("An ERASE of %d rows counts %d".formatted(found.size(), erase.rows()));
                 }
             }
             case KeyedRead read
@@ -67,8 +79,17 @@ final class CorrectionsExact implements Rule {
         return tables.computeIfAbsent(table, _ -> new HashSet<>());
     }
 
+    /** The rows that were written, less those of all ERASEs but the last few. */
+    private Set<Row> unerased(String table, int ignoredCount) {
+        Set<Row> rows = new HashSet<>(rowsOf(table));
+        erases.getOrDefault(table, List.of()).reversed().stream()
+                .skip(ignoredCount)
+                .forEach(rows::removeAll);
+        return rows;
+    }
+
     private void judge(KeyedRead read, long[] cut, Violations violations) {
-        Set<Row> written = rowsOf(read.table());
+        Set<Row> written = unerased(read.table(), read.erasesAfterCut());
         if (read.at() == null
                 ? written.stream().anyMatch(row -> row.position > cut[row.partition])
                 : !within(written, read.at()).equals(within(written, cut))) {
@@ -86,7 +107,7 @@ final class CorrectionsExact implements Rule {
         }
     }
 
-    private List<List<Reading>> deletesOf(String table) {
+    private List<List<Row>> deletesOf(String table) {
         return deletes.computeIfAbsent(table, _ -> new ArrayList<>());
     }
 
@@ -96,6 +117,8 @@ final class CorrectionsExact implements Rule {
         Set<List<Integer>> deleted = deletesOf(table).stream()
                 .limit(deleteCount)
                 .flatMap(List::stream)
+                .filter(Set.copyOf(rows)::contains)
+                .map(Row::reading)
                 .map(version)
                 .collect(Collectors.toSet());
         return winners(rows).stream()

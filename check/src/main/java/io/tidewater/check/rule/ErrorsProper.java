@@ -72,6 +72,9 @@ final class ErrorsProper implements Rule {
             case Increment read when read.since() != null -> Set.of(Call.POSITION_LOST);
             case HeldWrite _ -> Set.of(Call.FENCED);
             case GaugeRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
+            case KeyedRead read
+            when read.erasesAfterCut() > 0 ->
+                read.acrossRestore() ? Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED) : Set.of(Call.CUT_EXPIRED);
             case KeyedRead read when read.acrossRestore() -> Set.of(Call.POSITION_LOST);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);

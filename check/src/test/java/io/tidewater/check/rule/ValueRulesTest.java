@@ -80,6 +80,14 @@ class ValueRulesTest {
                                         "t",
                                         winners.getFirst().feeder(),
                                         0))),
+                catches(rule, "an erased row", story -> {
+                    int meter = sent.getFirst().meter();
+                    long rows = 2
+                            * sent.stream().filter(row -> row.meter() == meter).count();
+                    resent(story, null, twice, winners, List.of())
+                            .add(new Event.KeyedErase(story.call(null), "t", meter, rows));
+                    return resent(story, null, twice, winners, List.of());
+                }),
                 catches(rule, "an old cut", story -> resent(story, null, once, winners, List.of())));
     }
 
@@ -100,6 +108,7 @@ class ValueRulesTest {
                 since,
                 null,
                 cut,
+                0,
                 0,
                 0,
                 false,

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -52,7 +53,7 @@ public final class MetadataJson {
                 .put("last-sequence-number", root.version())
                 .put("last-updated-ms", root.snapshot().timestampMillis())
                 .put("current-snapshot-id", root.version());
-        addLayout(json, table);
+        addLayout(json, table, root.kept());
         addSnapshots(json, root, stable, locate);
         json.putObject("properties")
                 .put("gc.enabled", "false")
@@ -64,13 +65,18 @@ public final class MetadataJson {
         return json.toString();
     }
 
-    private static void addLayout(ObjectNode json, TableDefinition table) {
+    private static void addLayout(ObjectNode json, TableDefinition table, List<Snapshot> kept) {
         json.put("last-column-id", Math.max(table.schema().lastFieldId(), Column.POSITION.fieldId()))
                 .put("current-schema-id", IcebergTable.schemaId(table.schema().version()));
         ArrayNode schemas = json.putArray("schemas");
-        for (Schema schema : table.schemas()) {
-            schemas.addRawValue(new RawValue(SchemaParser.toJson(IcebergTable.schema(table, schema.version()))));
-        }
+        // A long-lived snapshot can have a version that an ERASE made, and that the table lists no more.
+        IntStream.concat(
+                        table.schemas().stream().mapToInt(Schema::version),
+                        kept.stream().mapToInt(Snapshot::schemaVersion).filter(table.erasures()::made))
+                .sorted()
+                .distinct()
+                .forEach(version ->
+                        schemas.addRawValue(new RawValue(SchemaParser.toJson(IcebergTable.schema(table, version)))));
         List<PartitionSpec> specs = new ArrayList<>(List.of(IcebergTable.spec(table, false)));
         if (table.timeColumn().isPresent()) {
             specs.add(IcebergTable.spec(table, true));

@@ -41,6 +41,12 @@ public final class ScanService implements Scans, AutoCloseable {
     public Result scan(ScanRequest request, Deadline deadline) {
         TableDefinition table =
                 tools.cluster().state().table(request.cut().tableId()).definition();
+        if (table.schema().version() < request.cut().schemaVersion()) {
+            // Another node chose the cut, whose version may be the one in which erased rows were removed.
+            table = deadline.await(tools.cluster().refresh(deadline))
+                    .table(table.id())
+                    .definition();
+        }
         Job job = Job.of(table, request);
         ScanResult result = new ScanResult(engine, job, deadline);
         Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);

@@ -79,6 +79,10 @@ public record Erasures(
         return new Erasures(pending, rewriting, removed, scrubbed, boundary, generation, footprints, runs, next);
     }
 
+    public boolean made(int schemaVersion) {
+        return runOf(schemaVersion).isPresent();
+    }
+
     Optional<Run> runOf(int version) {
         return runs.stream()
                 .filter(run -> run.first <= version && version <= run.last)
