@@ -40,7 +40,7 @@ final class Corrector {
     private static final int READS_AFTER_RESTORE = 12;
     private static final int DURABLE_ONE_IN = 16;
     private static final int BATCHES_PER_DELETE = 6;
-    private static final int BATCHES_PER_ERASE = 9;
+    private static final int BATCHES_PER_ERASE = 7;
 
     /** It makes a search of an older table too large to be resolved in Java. */
     private static final String PADDING = " pad".repeat(250);

@@ -117,7 +117,7 @@ record BackupFolder(Path root) {
     }
 
     Path fileOf(String key) {
-        if (!Keys.isVersioned(key)) {
+        if (!Keys.isVersioned(key) && !Keys.isErasure(key)) {
             throw new IllegalArgumentException("A table has no object named " + key);
         }
         return root.resolve(key);

@@ -32,6 +32,9 @@ public final class Keys {
     private static final Pattern VERSIONED = Pattern.compile(
             "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
 
+    private static final Pattern ERASURE =
+            Pattern.compile("tables/\\p{XDigit}{16}/erasures/\\p{XDigit}{12}-\\p{XDigit}{16}");
+
     private Keys() {}
 
     public static String table(long tableId) {
@@ -54,6 +57,10 @@ public final class Keys {
     /** Its {@link #version} is the schema version. */
     public static String erasure(long tableId, int schemaVersion, long nonce) {
         return erasures(tableId) + stem(schemaVersion, nonce);
+    }
+
+    public static boolean isErasure(String key) {
+        return ERASURE.matcher(key).matches();
     }
 
     public static String dropped(long tableId) {

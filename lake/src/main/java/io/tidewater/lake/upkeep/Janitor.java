@@ -153,7 +153,7 @@ public final class Janitor implements AutoCloseable {
         AtomicReference<Undeleted> undeleted = new AtomicReference<>(Undeleted.NONE);
         store.forEachPage(Keys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream()
-                    .filter(key -> Keys.isVersioned(key) || key.startsWith(Keys.erasures(tableId)))
+                    .filter(key -> Keys.isVersioned(key) || Keys.isErasure(key))
                     .toList();
             if (!objects.isEmpty()) {
                 found.set(true);

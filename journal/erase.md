@@ -1,0 +1,58 @@
+# ERASE
+
+Erasing nine rows meant copying the table, which lost its cuts, views and producers. Even `PURGE` left rows in the log's files: freeing a segment clears 32 bytes, and the file is used again.
+[The design](../docs/internals/erasure.md) hides rows at once and removes their bytes in the background. None of the options below that lost was built.
+
+## What names the rows
+
+| Option | Verdict |
+|---|---|
+| Nothing: the statement rewrites the files itself | A customer is in every day's files, so it would run for hours and not be atomic |
+| Their positions | No personal data at all, but a meter has 35,000 scattered rows a year, and a mistaken load has billions |
+| A predicate in the definition, as DELETE has | It would be in Ratis's log and snapshots, in set-aside folders, in every root, and in each node's saved versions. Ratis drops only closed segments |
+| A predicate in an object of its own | Chosen. One deletion removes it. The price is that a node which lacks its copy cannot read those rows' table during an outage, and that backups must carry it |
+
+The object could have had a versioned name, so that backups and the collector would handle it unaided. But the sweeper may condemn it between its upload and the definition, and a definition cannot be refused for that.
+
+## How a cut knows
+
+Each ERASE makes a schema version, as [a DELETE does](delete.md). That alone would end at the definition's 1 MiB, so runs of such versions collapse: after 10,000 ERASEs a definition is under 2,000 bytes (`ErasuresTest`).
+A batch's checksum includes its version, and a retry is compared under every listed one. So writers keep the version from before the run. Otherwise each ERASE would also have failed PostgreSQL transactions that hold rows.
+
+Once the predicate is gone, nothing can tell that a read of another meter was untouched. Such a read expires too, unless positions or days rule it out. Times are rounded to days, since they are values of the rows.
+
+## Views and indexes
+
+They are all built again. A meter's rows lie in nearly every piece, so picking pieces would save little for the usual ERASE, and new storage IDs also shut out every step that began earlier. For one old row of a huge table this is wasteful, and
+ERASEs that come faster than a backfill keep the views slow. Making only the pieces in the footprint again is the next thing to build.
+
+## The log
+
+Zeroing records in place would break checksums, and would miss old entries in the tail of a recycled file. Zeroing whole files would write the log's size again, beside its syncs. So the log goes on in a new file, and all earlier ones are freed and deleted.
+
+## What went wrong
+
+| Guess | What showed it wrong |
+|---|---|
+| Once the store is clean, one pass over the nodes empties their caches | The marker test found a replaced file in one cache after `erased`, once in four tries. Nodes take second copies from one another, so presumably a scrubbed node had taken it from one that was not. A last round now looks at the caches again |
+| The steps can be ordinary changes of the definition | While a node is down each waits 11 s for its lease, and holds up the next. The test took 36 s from the ERASE to clean running nodes. Progress changes no answer, so only the statement's own change waits now |
+| Listing the condition among a backup's parts is enough | A backup failed while an ERASE was pending, since its folder took only versioned names |
+
+## What it costs
+
+Three nodes of 2 GiB on seven shared cores of a busy machine, so only large ratios count. The table has 9.6M rows of 100,000 meters over four days, and one meter is erased. Wall milliseconds from Python, as the median of seven, in two runs:
+
+| | Before | Pending | 3 s after `erased` |
+|---|---|---|---|
+| A scan | 98, 87 | 479, 473 | 71, 134 |
+| A view's total | 19, 18 | 733, 754 | 9, 19 |
+| Another meter | 20, 22 | 11, 14 | 14, 23 |
+
+The statement took 0.5 and 0.6 s. With `gc.grace` at 2 s, `erased` took 5.2 and 6.5 s more. Erasing 90% of the rows took 6.2 and 7.6 s in all. Nothing larger was run. A condition that bounds cannot prune fetches every file whole.
+
+## Checks
+
+`ErasureTest` compares reads with a twin table, while pending and afterwards, and searches every file for a marker, inside zstd and deflate too. `CorrectionsExact` judges ERASEs under faults. The simulation has none.
+
+By hand, six ERASEs ran on real processes under three writers and three readers of mirrors, views, searches and rollups. Four were followed at once by a kill of one node, of another, of all three, or a 5 s outage of the store.
+`erased` took 12 to 29 s, no file had the marker, and none of 24,079 reads was wrong. A backup taken while an ERASE was pending was restored, showed none of its rows, and reached `erased`.
