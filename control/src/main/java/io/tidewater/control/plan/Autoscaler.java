@@ -22,12 +22,15 @@ public final class Autoscaler {
     private static final int CALM_PERCENT = 30;
 
     /** Just above where seals are hurried. Moving a replica copies its backlog, so it is moved while that is small. */
-    private static final int FULL_BACKLOG_PERCENT = 35;
+    static final int FULL_BACKLOG_PERCENT = 35;
 
     private static final int CALM_BACKLOG_PERCENT = 10;
 
     /** Moves pause partitions, so the ring does not grow for a shorter peak. */
     private static final long LASTING_MILLIS = 15_000;
+
+    /** Longer than one measurement, which a single merge or query can fill. */
+    private static final long READERS_LASTING_MILLIS = 4_000;
 
     /** The nodes' reports take this long to show what a step did for them. */
     private static final long RELIEF_MILLIS = 6_000;
@@ -42,6 +45,7 @@ public final class Autoscaler {
     private long ringNeededAtMillis;
     private long ringGrewAtMillis;
     private long replicasMovedAtMillis;
+    private long readersHadCpuAtMillis;
     private long readersNeededAtMillis;
     private long readersGrewAtMillis;
 
@@ -50,6 +54,7 @@ public final class Autoscaler {
         ringNeededAtMillis = nowMillis;
         ringGrewAtMillis = nowMillis;
         replicasMovedAtMillis = nowMillis;
+        readersHadCpuAtMillis = nowMillis;
         readersNeededAtMillis = nowMillis;
         readersGrewAtMillis = nowMillis;
     }
@@ -76,7 +81,7 @@ public final class Autoscaler {
         long stillMillis = nowMillis - replicasMovedAtMillis;
         if (stillMillis >= RELIEF_MILLIS || nowMillis - ringGrewAtMillis >= STUCK_MILLIS) {
             boolean isFilling = areMany(ring, id -> backlog(nodes, id) > FULL_BACKLOG_PERCENT);
-            if (isFilling || nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS) {
+            if (isFilling || nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS || wouldBeBusyWithoutLost(nodes, ring)) {
                 ringGrewAtMillis = nowMillis;
                 ringHadCpuAtMillis = nowMillis;
                 return isFilling ? Resize.DOUBLE : Resize.GROW_BY_HALF;
@@ -92,14 +97,25 @@ public final class Autoscaler {
         if (areMany(readers, id -> cpu(nodes, id) > CALM_PERCENT)) {
             readersNeededAtMillis = nowMillis;
         }
-        if (nowMillis - readersGrewAtMillis >= RELIEF_MILLIS
-                && areMany(
-                        readers, id -> cpu(nodes, id) > BUSY_READER_PERCENT && (nodes.isWarm(id) || nodes.isRead(id)))
-                && haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
+        if (!areMany(readers, id -> cpu(nodes, id) > BUSY_READER_PERCENT && (nodes.isWarm(id) || nodes.isRead(id)))
+                || !haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
+            readersHadCpuAtMillis = nowMillis;
+        }
+        if (nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS
+                && nowMillis - readersGrewAtMillis >= RELIEF_MILLIS) {
             readersGrewAtMillis = nowMillis;
             return Resize.DOUBLE;
         }
         return nowMillis - readersNeededAtMillis >= CALM_MILLIS ? Resize.SHRINK : Resize.KEEP;
+    }
+
+    /** The survivors of a zone are about to get its replicas too, and would be overloaded before the ring could grow. */
+    private static boolean wouldBeBusyWithoutLost(Nodes nodes, List<String> ring) {
+        List<String> live = ring.stream().filter(nodes::isLive).toList();
+        return ring.stream().anyMatch(nodes.health()::isLost)
+                && areMany(ring, id -> !nodes.isLive(id))
+                && areMany(live, id -> cpu(nodes, id) * ring.size() > BUSY_LOG_PERCENT * live.size())
+                && haveOthersCpu(nodes, ring, Member.Role.INGEST);
     }
 
     /** A quarter. Fewer would be a skew, which more nodes do not mend. */

@@ -172,7 +172,7 @@ final class Balancer {
     /**
      * The replicas that stay must be caught up: they are the quorum of the old set and of the new. One that is gone for
      * good cannot be waited for. One that runs is not given up for a set with a broken link. A move that is only for balance
-     * also keeps the partition in as many zones.
+     * also keeps the partition in as many zones, and goes to a fuller disk only to gain one.
      */
     private boolean isSafe(Swap swap, Assignment assignment) {
         if (!nodes.isStaying(swap.incoming()) || !nodes.health().isSteady(swap.incoming())) {
@@ -192,7 +192,16 @@ final class Balancer {
                 || (assignment.isActive()
                         && isFitToFollow(swap.incoming())
                         && replicas.allows(swap.incoming())
-                        && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
+                        && nodes.countZones(swap.replicas())
+                                >= nodes.countZones(assignment.replicas()) + (fillsFullerDisk(swap) ? 1 : 0));
+    }
+
+    /** A replica takes its backlog along. */
+    private boolean fillsFullerDisk(Swap swap) {
+        return nodes.health().usage(swap.incoming()).backlogPercent()
+                > Math.max(
+                        Autoscaler.FULL_BACKLOG_PERCENT,
+                        nodes.health().usage(swap.outgoing()).backlogPercent());
     }
 
     private boolean areLinked(List<String> nodeIds) {

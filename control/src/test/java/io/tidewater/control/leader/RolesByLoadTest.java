@@ -59,6 +59,31 @@ class RolesByLoadTest {
     }
 
     @Test
+    void aRingThatWouldBeBusyWithoutALostZoneGrowsAsThatIsReplaced() {
+        start(36);
+        press(ring(), 55, 0);
+
+        IntStream.range(0, 12).forEach(i -> cluster.kill("n" + (3 * i + 1)));
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+
+        assertThat(zonesOf(ring())).containsExactly(6L, 6L);
+    }
+
+    @Test
+    void noReplicaMovesForBalanceToAFullerDisk() {
+        start(15);
+        List<String> first = ring();
+
+        press(cluster.nodes.keySet(), 0, 70);
+        press(first, 0, 40);
+        cluster.run(20_000);
+
+        assertThat(ring()).hasSize(15);
+        assertThat(cluster.assignments()).allMatch(assignment -> first.containsAll(assignment.replicas()));
+    }
+
+    @Test
     void aBacklogSpreadsToEveryDiskAndTheRingThenShrinksSlowly() {
         start(27);
 
@@ -83,7 +108,13 @@ class RolesByLoadTest {
         start(27);
 
         press(reads().readers(), 80, 0);
-        cluster.runUntil("they double", 2_000, () -> reads().readers().size() == 6);
+        cluster.run(2_500);
+        press(reads().readers(), 10, 0);
+        cluster.run(2_500);
+        assertThat(reads().readers()).hasSize(3);
+
+        press(reads().readers(), 80, 0);
+        cluster.runUntil("they double", 6_000, () -> reads().readers().size() == 6);
         press(reads().readers(), 80, 0);
         cluster.runUntil("they double again", 8_000, () -> reads().readers().size() == 12);
 
