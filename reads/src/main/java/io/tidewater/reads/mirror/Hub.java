@@ -37,10 +37,9 @@ import org.jspecify.annotations.Nullable;
  * want of one replica into one call. The mirrors' thread owns it.
  */
 final class Hub {
-    /** Shared pulls are this far apart for each call of the last tick, so that packets take a bounded share of a small machine. */
-    private static final long GAP_NANOS_PER_CALL = 500_000;
+    /** Shared pulls are at least this far apart, so that packets take a bounded share of a small machine. */
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Beyond this in entries, questions are answered with what they have. Beyond it in positions, new ones are refused. */
@@ -63,7 +62,6 @@ final class Hub {
     private final LongAdder misses;
     private @Nullable Future<?> poll;
     private long pollNanos;
-    private long gapNanos;
     private long positionBytes;
     private boolean isTickDue;
 
@@ -122,7 +120,12 @@ final class Hub {
         }
         if (!reply.isDone() && !isTickDue) {
             isTickDue = true;
-            ticks.add(question.isShared() ? gapNanos : 0, this::tick);
+            if (question.isShared()) {
+                ticks.add(TICK_NANOS, this::tick);
+            } else {
+                // Its mirror has been paced already, and a timer would cost the round another turn of the loop.
+                loop.execute(this::tick);
+            }
         }
         return reply;
     }
@@ -132,7 +135,6 @@ final class Hub {
         feeds.values().forEach(Feed::tick);
         long now = System.nanoTime();
         Map<Source, List<Request>> calls = advance(feeds.values(), now);
-        gapNanos = Math.min(GAP_NANOS_PER_CALL * calls.size(), MAX_GAP_NANOS);
         int[] untilMedian = {Math.ceilDiv(calls.size(), 2)};
         calls.forEach((source, requests) -> call(source, requests, () -> {
             if (--untilMedian[0] == 0) {
