@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.columns.parquet.Footer;
@@ -11,6 +12,8 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.wire.Records;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.CommitId;
@@ -18,9 +21,11 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
@@ -325,6 +330,41 @@ class BackupsTest {
                 index, Files.readString(index, ISO_8859_1).replace("\"fieldId\":4", "\"fieldId\":5"), ISO_8859_1);
 
         assertThatThrownBy(() -> restore("first")).hasMessageContaining("backup.json is damaged");
+    }
+
+    @Test
+    void theConditionOfAPendingEraseComesBackWithItsTable() throws IOException {
+        restore("first");
+        TableDefinition table = new BackupFolder(folder)
+                .index()
+                .orElseThrow()
+                .cluster()
+                .tables()
+                .getFirst();
+        byte[] condition = Records.toBytes(ErasureCondition.upTo(List.of(1L), "true", List.of(), List.of()));
+        int version = table.schema().version() + 1;
+        String key = Keys.erasure(table.id(), version, 1);
+        TableDefinition erasing = table.withErasure(new Erasure(
+                key,
+                condition.length,
+                Checksums.crc32c(condition),
+                new Erasure.Footprint(version, PositionRanges.of(0, 0, 1), 0, 0)));
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            client.store().put(key, condition, Deadline.afterMillis(60_000));
+            JsonNode stored = Records.configure(new ObjectMapper()).valueToTree(erasing);
+            editRecord(client, record -> record.withArrayProperty("tables").set(0, stored));
+        }
+
+        take("first");
+        restore("second");
+
+        try (StoreClient client = new StoreClient(settings("second"), new Metrics())) {
+            assertThat(client.store()
+                            .get(key, Deadline.afterMillis(60_000))
+                            .orElseThrow()
+                            .bytes())
+                    .isEqualTo(condition);
+        }
     }
 
     private static void editRecord(StoreClient client, Consumer<ObjectNode> edit) throws IOException {
