@@ -100,3 +100,24 @@ The private nodes' ports are now held by sockets that are bound and do not liste
 
 Sorted copies of a backlog now outlast a restart. They needed no new proof, since the log already vouches for their last row in each new epoch. But a crash could leave dropped copies beside later ones, whose last row
 would then vouch for lost rows. So each has a series, and only one series is taken up.
+
+**That gain is not shown, and the target is missed.** Two runs of `backlog --store-stays-down` on one-core nodes had the change, and there is no run on such nodes without it.
+
+| Backlog; rows a second | The first second's writes | Seconds until normal: the view's lag | View reads | Lookups |
+|---|---|---|---|---|
+| 1 GB; 400,000 | 33 s | 45 | 55 | Over 85 |
+| 0.5 GB; 200,000 | Up to 37 s | 45 | 55 | 65 |
+
+Halving both changed little, so cold code is the likelier limit. From 15 to 45 s every core was full while the optimizing compiler had under a tenth of it, and scans and statements that ran by themselves took up to a quarter.
+
+## The other scenes' first runs
+
+Single runs on four cores of a busy machine. No answer was wrong.
+
+| Scene | Outcome |
+|---|---|
+| `scans`, one-core nodes | Every limit held. Lookup p99 31 and 17 ms, with 1 and 3% of the cores idle |
+| `rolling --scale 0.05`, one-core nodes | Write-to-answer missed its limit. Its p99 was over 100 ms in 12 of 69 spells of 5 s, and 561 to 795 ms at the three stops |
+| `grow --scale 0.03` | It ran to its end, but six nodes shared the four cores with a build, so its missed limits say nothing |
+
+Both of those also reported a growing durable lag. A steered run's thirds were taken from the hour that it might last, so its middle third was empty. They are now worked out at its end. Neither scene has run since.

@@ -1,5 +1,6 @@
 package io.tidewater.bench;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.bench.workload.ReadSpec;
@@ -46,7 +47,8 @@ final class Scoreboard {
     private final Consumer<String> log;
     private volatile @Nullable Steering steering;
     private final Map<String, Latency> latencies = new LinkedHashMap<>();
-    private final AtomicLongArray worstDurableLagByThird = new AtomicLongArray(3);
+    /** By the second of the run, since a steered run's thirds are known only at its end. */
+    private final Map<Long, Long> worstDurableLagNanos = new ConcurrentHashMap<>();
 
     Scoreboard(Workload workload, long startNanos, int seconds, Consumer<String> log) {
         this.startNanos = startNanos;
@@ -123,14 +125,18 @@ final class Scoreboard {
         latency(kindOf(stage) + "_lag").record(lagNanos);
         note(kindOf(stage) + "_lag", atNanos, lagNanos, false);
         if (stage.equals(Level.DURABLE.label())) {
-            int third = Math.clamp(3 * (atNanos - startNanos) / (endNanos - startNanos), 0, 2);
-            worstDurableLagByThird.accumulateAndGet(third, lagNanos, Math::max);
+            worstDurableLagNanos.merge((atNanos - startNanos) / Timeline.SECOND_NANOS, lagNanos, Math::max);
         }
     }
 
     boolean durableLagGrew() {
+        long[] worstByThird = new long[3];
+        worstDurableLagNanos.forEach((second, lagNanos) -> {
+            int third = Math.clamp(3 * second * Timeline.SECOND_NANOS / (endNanos - startNanos), 0, 2);
+            worstByThird[third] = Math.max(worstByThird[third], lagNanos);
+        });
         return endNanos - startNanos >= SHORTEST_TREND_NANOS
-                && worstDurableLagByThird.get(2) > worstDurableLagByThird.get(1) + TREND_TOLERANCE_NANOS;
+                && worstByThird[2] > worstByThird[1] + TREND_TOLERANCE_NANOS;
     }
 
     private void note(String name, long dueNanos, long tookNanos, boolean failed) {
