@@ -1,6 +1,5 @@
 package io.tidewater.bench;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.bench.workload.ReadSpec;
@@ -11,8 +10,8 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
