@@ -106,7 +106,7 @@ would then vouch for lost rows. So each has a series, and only one series is tak
 | Backlog; rows a second | The first second's writes | Seconds until normal: the view's lag | View reads | Lookups |
 |---|---|---|---|---|
 | 1 GB; 400,000 | 33 s | 45 | 55 | Over 85 |
-| 0.5 GB; 200,000 | Up to 37 s | 45 | 55 | 65 |
+| 0.5 GB; 200,000 | 23 s | 45 | 55 | 65 |
 
 Halving both changed little, so cold code is the likelier limit. From 15 to 45 s every core was full while the optimizing compiler had under a tenth of it, and scans and statements that ran by themselves took up to a quarter.
 
