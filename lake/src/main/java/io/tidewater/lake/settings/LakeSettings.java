@@ -35,7 +35,8 @@ public record LakeSettings(
     private static final Setting<Long> SEAL_GAP = Setting.millis(
             "seal.min_gap",
             "250ms",
-            "While one file is on its way to the catalog, waits for durable within this time share the next.");
+            "While one file is on its way to the catalog, waits for durable within this time share the next."
+                    + " Small files follow the commits instead.");
     private static final Setting<Long> MANIFEST_CACHE = Setting.bytes(
             "catalog.cache_bytes",
             "64MiB",
