@@ -100,3 +100,55 @@ With large seals, on a busy machine, against `d65cd1fa`. The drain after an outa
 | 96 producers at `durable`, 100,000 rows a second: ack p99, ms | 1,196; 1,294; 1,163 | 1,249; 1,238; 1,207 |
 | The same at 300,000 with `hot.max_bytes=256MiB`, one run | 1,222 | 1,419 |
 | `large` with that budget: thousand rows for each CPU-second | 547 | 558 |
+
+## The stall is the disk's write cache
+
+`bench/measure halyard-burst:40 --warmup 15 --progress` now prints the disk's counters, and `--in-ram` moves some files off it. These are single runs of one commit, on an idle 32-core machine.
+
+| `seal.max_bytes` | In RAM | The logs' files, GB | The disk's slowest 5 s: ms for a write, at MB/s | Ack p99, ms | Cores that seal and merge | Thousand rows for each CPU-second |
+|---|---|---|---|---|---|---|
+| **64 MiB** | | 5.6 | 0.34, at 987 | 31 | 1.50 | 406 |
+| 384 MiB | | 14.8 | 28, at 459 | 8,176 | 0.81, and fell behind | 325 |
+| 384 MiB | | 15.1 | 27, at 568 | 2,021 | 1.00 | 379 |
+| 384 MiB | The store | 14.3 | 1.8, at 664 | 168 | 1.23 | 361 |
+| 384 MiB | The store and the caches | 12.9 | 0.23, at 336 | 57 | 1.00 | 399 |
+
+Large seals write fewer bytes, yet the disk turns 80 times slower. Three threads of Python then showed it without Tidewater. Each wrote and synced 1 MiB every 4 ms, round a file of its own.
+Files of 1 GB and of 3.8 GB took that for 30 s, at about 1 ms for a sync. With 7.9 GB each, the disk fell from 790 MB/s to 470 once about 13 GB were written.
+
+So this disk is fast only while the *distinct* blocks written in half a minute or so fit a cache, presumably its host's. Beyond that it takes less than the three logs' 585 MB/s. Slow seals then make the log longer still.
+The log must keep a row until it is in the store, so a file that grows locally would have changed nothing. Any final file of 128 MiB means 15 s of log.
+
+Large seals also gained no CPU in all, even where nothing stalled. **They are deleted**, with the ranges of keys and the seal's file for each day. Their last commit is "Show the disk over time in bench/measure".
+
+## What can be encoded less often
+
+| Option | Encodings of a live row; of a backfilled one | Price | |
+|---|---|---|---|
+| As it was | 2; 3 | | |
+| Files of 64 MiB of rows stay | 1; 1 | Five minutes of sensors are 330 files where they were 35. 2 PB are 75 million files, and a scan of one backfilled day opens those of 14 | Reasoned |
+| A backfill's first merge stays | 2; 2 | Files of 10 to 35 MB for ever | Reasoned |
+| Each seal makes a file for each day | 2; 2 | 26 files a second, each with a PUT and a look in the commit that durable writes wait for. 1,400 wait to be merged | Reasoned |
+| **A seal puts today apart, and the rest waits until one merge settles every day** | 2; 2 | One merge reads 2.3 GB. A backfilled day has files of about 150 MB, where the second merge made up to 512 MiB | Built |
+
+[An earlier entry](lake-compaction.md) rejected that long wait, since lookups would open 300 files. With today's rows apart they open none of them. In `MergeModel`, ten minutes of the burst are rewritten 1.09 times in all, where
+the model of the old way gives 2.0, and under 25 files overlap the last five minutes, where that has 62. The inputs must fit a third of the cache, so by default this serves backfills of up to 17 days. Longer ones, hurried
+seals and the last minute of a backfill go the old way. So **no row is encoded only once**: each is merged once, which is where its readers gain.
+
+## Cheaper seals
+
+`SealMeasurements` seals 64 MiB eight times and merges the files. The machine was so busy that rounds differed by half, so each step was judged by its share of a profile.
+
+| Step | Share of the samples, before and after | |
+|---|---|---|
+| Rows that come in sorted runs are not staged | 9% to 1% of a merge within one day. In seals the gather grew by nearly as much | Kept |
+| Close keys are sorted by counting | 12% to 7% of a backfill's seal; 5.5% to 3% of the sensors' merge | Kept |
+| Days are regrouped by counting, and taken from the bounds if they are few | With the above, 13% to 7% of a merge that splits, and one decoding of the times less | Kept |
+| One look at each batch's header, not three; tiny batches are read ahead | Batches of 8 rows: 290 to 320 ns for a row became 160 to 230, once warm | Kept |
+| Packing four values at a time; narrow deltas in their own loop | 17% to 18.5% | Dropped |
+| Unpacking two deltas from a word | 13.4% to 12.5%, and worse for other shapes | Dropped |
+| Reading a block in order before gathering from it, for the third time | 18% to 13% in staged seals, and 2 points worse in merges | Dropped |
+| Blocks of 16,000 rows | No change | Dropped |
+
+Large batches went from 88 to 99 ns to 83 to 93. With 100 columns or long texts, any change was lost in the noise. What is left is flat: waits for memory are a third to a half, and nothing else is over 8%.
+Only slices that fit the cache would end those waits, and they would give a lookup five row groups to search where it has one.

@@ -92,3 +92,30 @@ Taking the signature's SHA-256 while writing would move that work, and save only
 bytes on others. And unread recent files are the ones whose absence [cost lookups 20 s](second-warm-copy.md).
 
 **The SDK's pipeline stays,** and no replacement was tried. In that profile of 0.4.0 the SDK had 3.7% of all samples: 0.8 in the signer and 0.8 in the HTTP client, which would remain, 0.5 in loading classes, and 1.7 in the rest.
+
+## Seals that follow the commits
+
+The first table has three waits in a row before a commit even starts: for `seal.min_gap`, for the upload, and for the running commit. They can be one wait.
+
+- A sealer **announces** a small seal as its upload starts. The committer queues it, uploads its metadata meanwhile, and waits for the usual proposal before it looks. So the look still follows every upload.
+- Behind an announced seal, awaited rows are **held until the next version**, and then sealed at once. The committer has been told to expect them, and starts when they have come.
+
+The earlier objection was that one slow upload would hold up every node. Now it does so for 400 ms at most, and for a second attempt at the commit without that file. That node then announces nothing until an upload has been quick.
+
+*A first try* paused for a sixteenth of a commit, 24 ms, and expected nobody ("Announce a small seal as its upload starts"). It gave the median but not the p99, probably as a late seal waited a whole commit more.
+
+Single runs of 30 to 40 s on a busy machine:
+
+| | p50, ms | p99, ms | Sealed files | Requests | Cores |
+|---|---|---|---|---|---|
+| 10 durable writes a second, before | 748 | 1,149 | 281 | 2,696 | 1.44 |
+| The first try | 617 | 1,248 | | | 1.48 |
+| **Now** | 627 | 1,108 | 256 | 2,453 | 1.47 |
+| 96 producers at `durable`, 100,000 rows a second, before | 829 | 1,318 | 443 | 3,108 | 2.85 |
+| **Now** | 630 | 993 | 276 | 2,494 | 2.73 |
+
+What remains is the rest of one commit and the whole of the next, at about 400 ms each. So a p99 under 1 s in every run needs shorter commits: the doubled looks or early uploads above, at their price.
+
+**A client of our own over Netty was again not built.** In a profile of the full burst, calls to the store had 4.2% of all samples. SHA-256 was 1.4 of that, and reading and sending the bytes most of the rest. We put the gain at 1% at most.
+
+**500 quiet tables cannot make do with 150 requests a second.** A durable lag under 30 s takes 20 commits a second. With only one file each, their PUTs alone are 140, and their looks as many again.
