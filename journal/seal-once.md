@@ -131,8 +131,8 @@ Large seals also gained no CPU in all, even where nothing stalled. **They are de
 | Each seal makes a file for each day | 2; 2 | 26 files a second, each with a PUT and a look in the commit that durable writes wait for. 1,400 wait to be merged | Reasoned |
 | **A seal puts today apart, and the rest waits until one merge settles every day** | 2; 2 | One merge reads 2.3 GB. A backfilled day has files of about 150 MB, where the second merge made up to 512 MiB | Built |
 
-[An earlier entry](lake-compaction.md) rejected that long wait, since lookups would open 300 files. With today's rows apart they open none of them. In `MergeModel`, ten minutes of the burst are rewritten 1.09 times in all, where
-the model of the old way gives 2.0, and under 25 files overlap the last five minutes, where that has 62. The inputs must fit a third of the cache, so by default this serves backfills of up to 17 days. Longer ones, hurried
+[An earlier entry](lake-compaction.md) rejected that long wait, since lookups would open 300 files. With today's rows apart they open none of them. In `MergeModel`, ten minutes of the burst are rewritten 1.09 times in all, and
+1.98 times without the wait. Under 25 files overlap the last five minutes. The inputs must fit a third of the cache, so by default this serves backfills of up to 17 days. Longer ones, hurried
 seals and the last minute of a backfill go the old way. So **no row is encoded only once**: each is merged once, which is where its readers gain.
 
 ## Cheaper seals

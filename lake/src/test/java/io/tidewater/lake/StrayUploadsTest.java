@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,14 +67,16 @@ class StrayUploadsTest {
     @ValueSource(strings = {"is quick", "is late", "fails"})
     void anAnnouncedSealIsCommittedOnceAndOnlyWithItsFile(String upload) {
         try (LakeCluster cluster = start(false)) {
-            AtomicBoolean hasManifest = new AtomicBoolean();
-            AtomicBoolean hasLooked = new AtomicBoolean();
-            cluster.store.afterPut = key -> hasManifest.compareAndSet(false, key.endsWith(".manifest0.avro"));
-            cluster.store.beforeLook = key -> hasLooked.compareAndSet(false, key.endsWith(".parquet"));
+            CompletableFuture<Long> manifestMillis = new CompletableFuture<>();
+            CompletableFuture<Long> lookMillis = new CompletableFuture<>();
+            cluster.store.afterPut = timing(".manifest0.avro", manifestMillis);
+            cluster.store.beforeLook = timing(".parquet", lookMillis);
             CompletableFuture<Integer> filesBeforeUpload = new CompletableFuture<>();
             cluster.store.beforeUpload = _ -> {
                 if (!strayed.getAndSet(true)) {
-                    await("the commit has begun", upload.equals("is late") ? hasLooked::get : hasManifest::get);
+                    await(
+                            "the commit has begun",
+                            upload.equals("is late") ? lookMillis::isDone : manifestMillis::isDone);
                     Threads.backOff(50);
                     filesBeforeUpload.complete(cluster.currentFiles().size());
                     if (upload.equals("fails")) {
@@ -84,6 +87,9 @@ class StrayUploadsTest {
 
             cluster.writeDurably(1, 5, 6);
 
+            if (upload.equals("is late")) {
+                assertThat(lookMillis.join() - manifestMillis.join()).isGreaterThan(350);
+            }
             assertThat(filesBeforeUpload).isCompletedWithValue(0);
             assertThat(cluster.currentFiles()).hasSize(1);
             assertThat(cluster.node(1).metric("lake_sealed_files_total")).isEqualTo(1);
@@ -186,6 +192,14 @@ class StrayUploadsTest {
         cluster.sealNow();
         cluster.awaitDurable();
         return cluster;
+    }
+
+    private static Consumer<String> timing(String ending, CompletableFuture<Long> firstMillis) {
+        return key -> {
+            if (key.endsWith(ending)) {
+                firstMillis.complete(Threads.nowMillis());
+            }
+        };
     }
 
     private void strayOnce(FaultyStore store, Predicate<String> chosen) {
