@@ -240,7 +240,7 @@ final class Corrector {
                     now != era,
                     lines.size(),
                     Reading.hashOf(lines)));
-            if (at == null && answer.call().succeeded()) {
+            if (at == null && answer.call().succeeded() && !answer.cut().isEmpty()) {
                 keep(answer.cut());
             }
             if (now != era && (answer.call().succeeded() || answer.call().failedWith(Call.POSITION_LOST))) {

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -69,10 +68,21 @@ final class CorrectionsExact implements Rule {
                     violations.add("An ERASE of %d rows counts %d".formatted(found.size(), erase.rows()));
                 }
             }
-            case KeyedRead read
-            when read.call().succeeded() -> judge(read, Objects.requireNonNull(read.cut()), violations);
+            case KeyedRead read when read.call().succeeded() -> judge(read, cutOf(read), violations);
             default -> {}
         }
+    }
+
+    /** PostgreSQL gives the cut in a second call, which can fail. The rows are then judged by the cut that was asked for. */
+    private long[] cutOf(KeyedRead read) {
+        long[] known = read.cut() != null ? read.cut() : read.at();
+        int lastPartition =
+                rowsOf(read.table()).stream().mapToInt(Row::partition).max().orElse(0);
+        return known != null
+                ? known
+                : LongStream.rangeClosed(0, lastPartition)
+                        .map(_ -> Long.MAX_VALUE)
+                        .toArray();
     }
 
     private Set<Row> rowsOf(String table) {
