@@ -152,6 +152,32 @@ class ResolvedTest {
         compareAt(freshCut());
     }
 
+    @Test
+    void mirrorsAnswerLookupsOfTimesThatNoDeleteReaches() throws SQLException {
+        create(true);
+        write(2, 300, 50);
+        delete("wh = 1 AND ts < " + RECENT);
+        String recent = "SELECT ts, wh, note FROM r WHERE meter IN (3, 4) AND ts >= " + RECENT;
+        for (String path : List.of("short_reads_total", "trip_reads_total")) {
+            // No mirror takes a statement in parentheses.
+            String sql = path.equals("short_reads_total") ? recent : "(" + recent + " AND feeder = 1)";
+            long before = metric(path);
+            InProcessCluster.eventually(() -> {
+                IntStream.range(0, 8).forEach(_ -> client.query(sql).toList());
+                return metric(path) > before;
+            });
+            write(1, 300, 0);
+            expect(freshCut());
+            long answered = metric(path);
+            assertThat(Answer.of(client.query(sql)).differenceFrom(duck.query(sql), false)).isEmpty();
+            assertThat(metric(path)).isEqualTo(answered + 1);
+        }
+        String always = "SELECT ts, wh, note FROM r WHERE meter IN (1, 2, 3, 4, 5, 6, 7, 8)";
+        for (int repeat = 0; repeat < 40; repeat++) {
+            assertThat(Answer.of(client.query(always)).differenceFrom(duck.query(always), false)).isEmpty();
+        }
+    }
+
     /** Until a scan and a view take all their dead rows from the resolver, and the view reads no row of the table. */
     private void awaitListsAlone() {
         InProcessCluster.eventually(() -> {
@@ -243,7 +269,7 @@ class ResolvedTest {
                         .toArray());
     }
 
-    private void compareAt(Cut cut) throws SQLException {
+    private void expect(Cut cut) throws SQLException {
         StringBuilder live =
                 new StringBuilder("CREATE OR REPLACE TABLE r AS SELECT * EXCLUDE (part, place) FROM " + winnersAt(cut));
         for (Deleted deleted : deletions) {
@@ -253,6 +279,10 @@ class ResolvedTest {
             }
         }
         duck.execute(live.toString());
+}
+
+private void compareAt(Cut cut) throws SQLException {
+expect(cut);
         for (String sql : Stream.concat(QUERIES.stream(), views.stream().map(view -> "FROM " + view))
                 .toList()) {
             assertThat(Answer.of(client.query(Query.of(sql).at(tokenOf(cut)))).differenceFrom(duck.query(sql), false))

@@ -35,7 +35,7 @@ record DeadAtCut(
                     gap, piece.from(), piece.to(), piece.summary().unresolved().intersect(times));
             floorMicros = Math.max(floorMicros, piece.summary().floorMicros());
         }
-        Deaths rest = new Deaths();
+        Deaths rest = new Deaths(false);
         if (within < chain.size()) {
             Boundary start = chain.get(within).from();
             List<PackedRows> contested = new ArrayList<>();

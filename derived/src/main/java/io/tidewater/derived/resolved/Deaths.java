@@ -11,7 +11,13 @@ final class Deaths {
     final PackedRows contested = new PackedRows();
 
     private final PositionSet.Builder positions = new PositionSet.Builder();
-    private Times times = Times.NONE;
+    private final boolean keepsContested;
+private Times times = Times.NONE;
+
+    /** @param keepsContested false if no cut in between will be asked for */
+    Deaths(boolean keepsContested) {
+        this.keepsContested = keepsContested;
+    }
 
     /** Takes a row that lies beyond the first boundary. */
     void add(WinnerIndex winners, PackedRows rows, int row, long hash) {
@@ -19,14 +25,14 @@ final class Deaths {
         int winner = winners.rowAt(slot);
         int order = winner == WinnerIndex.ABSENT ? 1 : rows.compareRank(row, winners.rows, winner);
         if (winner != WinnerIndex.ABSENT && order != 0) {
-            contested.add(winners.rows, winner);
-            contested.add(rows, row);
+            contest(winners.rows, winner);
+            contest(rows, row);
             // A hidden winner has died already.
             if (order > 0 && !winners.rows.isHidden(winner)) {
                 kill(winners.rows, winner);
             }
         } else if (rows.isHidden(row)) {
-            contested.add(rows, row);
+            contest(rows, row);
         }
         if (order < 0 || (order > 0 && rows.isHidden(row))) {
             kill(rows, row);
@@ -63,7 +69,13 @@ final class Deaths {
         return times;
     }
 
-    private void kill(PackedRows rows, int row) {
+    private void contest(PackedRows rows, int row) {
+if (keepsContested) {
+contested.add(rows, row);
+}
+}
+
+private void kill(PackedRows rows, int row) {
         if (positions.add(rows.partition(row), rows.position(row))) {
             dead.add(rows, row);
             times = times.with(rows.time(row));

@@ -242,7 +242,7 @@ public final class ListedReads implements DeadLists {
                 return answer;
             }
             if (failover.hasPassed()
-                    || parts.store().isSlow()
+                    || parts.store().isKnownDown()
                     || Objects.requireNonNullElse(sizes.getIfPresent(table.id()), 0L) <= FEW_ROWS) {
                 unanswered.put(table.id(), true);
                 declined.increment();
@@ -258,7 +258,7 @@ public final class ListedReads implements DeadLists {
                 parts.cluster().state().table(question.stage().tableId()).committer();
         CompletableFuture<ResolverProtocol.Answer> answer =
                 peers.call(resolver, ResolverProtocol.DEAD_ROWS, question, patience.remainingMillis());
-        Deadline ifStoreIsSlow = Deadline.afterMillis(SILENT_MILLIS);
+        Deadline ifStoreIsDown = Deadline.afterMillis(SILENT_MILLIS);
         while (true) {
             try {
                 return patience.atMostMillis(5 * POLL_MILLIS).await(answer);
@@ -266,7 +266,7 @@ public final class ListedReads implements DeadLists {
                 if (e.code() != ErrorCode.TIMEOUT
                         || answer.isCompletedExceptionally()
                         || patience.hasPassed()
-                        || (ifStoreIsSlow.hasPassed() && parts.store().isSlow())
+                        || (ifStoreIsDown.hasPassed() && parts.store().isKnownDown())
                         || (!resolver.equals(parts.node().nodeId()) && peers.silentMillis(resolver) > SILENT_MILLIS)) {
                     return null;
                 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stage {@code resolved} of one table, on the one node that runs it. It follows the table in steps, and answers reads. */
 final class Resolver implements AutoCloseable {
-    /** While the store is slow, reads do not wait for a step that has taken this long. */
+    /** While the store is down, reads do not wait for a step that has taken this long. */
     private static final int PATIENCE_MILLIS = 1_000;
 
     private static final long STEP_MILLIS = 60_000;
@@ -66,6 +66,7 @@ final class Resolver implements AutoCloseable {
     /**
      * What a node's resolvers share.
      *
+     * @param answering they are few, since an answer can take much heap, and a late step ends the waits of hundreds of reads
      * @param holders how many of them have winners in memory
      */
     record Shared(
@@ -74,7 +75,7 @@ final class Resolver implements AutoCloseable {
             Workers workers,
             Threads stepping,
             Threads lookingUp,
-            Threads saving,
+            Threads saving, Threads answering,
             SavedPieces saved,
             ViewPartials partials,
             AtomicInteger holders,
@@ -116,7 +117,7 @@ final class Resolver implements AutoCloseable {
     private @Nullable Boundary goal;
 
     private Deadline nextStep = Deadline.afterMillis(0);
-    private Deadline nextLookups = Deadline.afterMillis(0);
+    private boolean lookupsFailed;
     private Deadline idleFrom = Deadline.afterMillis(0);
 
     Resolver(StageId id, Shared shared) {
@@ -189,12 +190,12 @@ final class Resolver implements AutoCloseable {
             Deadline until = patience;
             if (isClosed
                     || !stepping.error().isEmpty()
-                    || (until != null && until.hasPassed() && parts.store().isSlow())) {
+                    || (until != null && until.hasPassed() && parts.store().isKnownDown())) {
                 read.reached.completeExceptionally(behind());
             }
         }
         return read.reached.thenApplyAsync(
-                known -> answer(question, known, deadline), shared.workers().pool());
+                known -> answer(question, known, deadline), shared.answering());
     }
 
     void doubt(List<String> keys) {
@@ -205,7 +206,10 @@ final class Resolver implements AutoCloseable {
     }
 
     private ResolverProtocol.Answer answer(ResolverProtocol.Question question, Loaded known, Deadline deadline) {
-        try (ResolvedChain.Held held = known.chain.hold()) {
+        if (deadline.hasPassed()) {
+throw behind();
+}
+try (ResolvedChain.Held held = known.chain.hold()) {
             DeadAtCut dead = DeadAtCut.of(held.pieces, question.cut(), question.times());
             return new ResolverProtocol.Answer(
                     question.wantsLists() || dead.gap() != null ? dead.lists() : List.of(),
@@ -404,7 +408,8 @@ final class Resolver implements AutoCloseable {
             chain.packAs(packer);
             current = newStepper(table, packer, from, to, isSmall, deadline);
         }
-        Times lookedUp = !nextLookups.hasPassed() ? Times.NONE : isSmall ? Times.ALL : recentTimes(table);
+        lookupsFailed &= parts.store().isKnownDown();
+Times lookedUp = lookupsFailed ? Times.NONE : isSmall ? Times.ALL : recentTimes(table);
         Stepper.Step step = current.take(table, from, to, lookedUp, budget, deadline);
         if (step == null) {
             stepRows = Math.min(stepRows, to.rowsSince(from)) / 4;
@@ -415,9 +420,7 @@ final class Resolver implements AutoCloseable {
             stepRows = Math.clamp(
                     to.rowsSince(from) * budget.stepBytes() / (2 * step.sizeBytes() + 1), MIN_STEP_ROWS, MAX_STEP_ROWS);
         }
-        if (step.lookupsFailed() && parts.store().isSlow()) {
-            nextLookups = Deadline.afterMillis(STEP_MILLIS);
-        }
+        lookupsFailed |= step.lookupsFailed();
         Map<Long, ResolvedPiece.Partials> partials = new HashMap<>();
         for (Map.Entry<Long, PieceKind> view :
                 step.deaths().dead.end == 0 ? Map.<Long, PieceKind>of().entrySet() : views.entrySet()) {

@@ -31,6 +31,8 @@ final class Stepper {
     private static final int LOOKUP_COPIES = 4;
 
     private static final int MAX_SEEDED_SHARE = 4;
+/** Each read would have to repeat the lookups that a step gives up. */
+private static final int LOOKUP_ATTEMPTS = 2;
 
     /**
      * @param unresolved the times of the deaths that may be missing
@@ -112,7 +114,7 @@ final class Stepper {
         Times read = held().span(lookedUp);
 
         Times sought = Times.NONE;
-        Deaths deaths = new Deaths();
+        Deaths deaths = new Deaths(true);
         WinnerIndex soughtKeys = new WinnerIndex(Times.ALL);
         long rowCount = 0;
         long sizeBytes = 0;
@@ -149,9 +151,10 @@ final class Stepper {
         if (rowCount != to.rowsSince(from) || !to.hasEpochsOf(from)) {
             unresolved = unresolved.span(read.isEmpty() ? Times.ALL : Times.before(read.first()));
         }
-        List<PackedRows> found = sought.isEmpty()
-                ? List.of()
-                : lookUp(table, to.cut(), soughtKeys, sought.overlaps(deleted), budget, deadline);
+        List<PackedRows> found = sought.isEmpty() ? List.of() : null;
+for (int attempt = 0; found == null && attempt < LOOKUP_ATTEMPTS; attempt++) {
+found = lookUp(table, to.cut(), soughtKeys, sought.overlaps(deleted), budget, deadline);
+}
         if (found == null) {
             unresolved = unresolved.span(sought);
         } else {
