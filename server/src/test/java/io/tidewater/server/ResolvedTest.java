@@ -129,6 +129,8 @@ class ResolvedTest {
         client.whenReached("durable", List.of(tokenOf(freshCut()))).join();
         client.query("ALTER TABLE r SET (retention = '20 days')");
         InProcessCluster.eventually(() -> !freshCut().floors().isEmpty());
+        // Otherwise the next floor would remove these late rows too, and the cut would expire.
+        client.query("ALTER TABLE r SET (retention = '200 days')");
         write(3, 200, 50);
         client.whenReached("resolved", List.of(tokenOf(freshCut()))).join();
         compareAt(freshCut());
@@ -169,12 +171,14 @@ class ResolvedTest {
             write(1, 300, 0);
             expect(freshCut());
             long answered = metric(path);
-            assertThat(Answer.of(client.query(sql)).differenceFrom(duck.query(sql), false)).isEmpty();
+            assertThat(Answer.of(client.query(sql)).differenceFrom(duck.query(sql), false))
+                    .isEmpty();
             assertThat(metric(path)).isEqualTo(answered + 1);
         }
         String always = "SELECT ts, wh, note FROM r WHERE meter IN (1, 2, 3, 4, 5, 6, 7, 8)";
         for (int repeat = 0; repeat < 40; repeat++) {
-            assertThat(Answer.of(client.query(always)).differenceFrom(duck.query(always), false)).isEmpty();
+            assertThat(Answer.of(client.query(always)).differenceFrom(duck.query(always), false))
+                    .isEmpty();
         }
     }
 
@@ -279,10 +283,10 @@ class ResolvedTest {
             }
         }
         duck.execute(live.toString());
-}
+    }
 
-private void compareAt(Cut cut) throws SQLException {
-expect(cut);
+    private void compareAt(Cut cut) throws SQLException {
+        expect(cut);
         for (String sql : Stream.concat(QUERIES.stream(), views.stream().map(view -> "FROM " + view))
                 .toList()) {
             assertThat(Answer.of(client.query(Query.of(sql).at(tokenOf(cut)))).differenceFrom(duck.query(sql), false))

@@ -12,7 +12,7 @@ final class Deaths {
 
     private final PositionSet.Builder positions = new PositionSet.Builder();
     private final boolean keepsContested;
-private Times times = Times.NONE;
+    private Times times = Times.NONE;
 
     /** @param keepsContested false if no cut in between will be asked for */
     Deaths(boolean keepsContested) {
@@ -70,12 +70,12 @@ private Times times = Times.NONE;
     }
 
     private void contest(PackedRows rows, int row) {
-if (keepsContested) {
-contested.add(rows, row);
-}
-}
+        if (keepsContested) {
+            contested.add(rows, row);
+        }
+    }
 
-private void kill(PackedRows rows, int row) {
+    private void kill(PackedRows rows, int row) {
         if (positions.add(rows.partition(row), rows.position(row))) {
             dead.add(rows, row);
             times = times.with(rows.time(row));

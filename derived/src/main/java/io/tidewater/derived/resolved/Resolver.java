@@ -75,7 +75,8 @@ final class Resolver implements AutoCloseable {
             Workers workers,
             Threads stepping,
             Threads lookingUp,
-            Threads saving, Threads answering,
+            Threads saving,
+            Threads answering,
             SavedPieces saved,
             ViewPartials partials,
             AtomicInteger holders,
@@ -194,8 +195,7 @@ final class Resolver implements AutoCloseable {
                 read.reached.completeExceptionally(behind());
             }
         }
-        return read.reached.thenApplyAsync(
-                known -> answer(question, known, deadline), shared.answering());
+        return read.reached.thenApplyAsync(known -> answer(question, known, deadline), shared.answering());
     }
 
     void doubt(List<String> keys) {
@@ -207,9 +207,9 @@ final class Resolver implements AutoCloseable {
 
     private ResolverProtocol.Answer answer(ResolverProtocol.Question question, Loaded known, Deadline deadline) {
         if (deadline.hasPassed()) {
-throw behind();
-}
-try (ResolvedChain.Held held = known.chain.hold()) {
+            throw behind();
+        }
+        try (ResolvedChain.Held held = known.chain.hold()) {
             DeadAtCut dead = DeadAtCut.of(held.pieces, question.cut(), question.times());
             return new ResolverProtocol.Answer(
                     question.wantsLists() || dead.gap() != null ? dead.lists() : List.of(),
@@ -409,7 +409,7 @@ try (ResolvedChain.Held held = known.chain.hold()) {
             current = newStepper(table, packer, from, to, isSmall, deadline);
         }
         lookupsFailed &= parts.store().isKnownDown();
-Times lookedUp = lookupsFailed ? Times.NONE : isSmall ? Times.ALL : recentTimes(table);
+        Times lookedUp = lookupsFailed ? Times.NONE : isSmall ? Times.ALL : recentTimes(table);
         Stepper.Step step = current.take(table, from, to, lookedUp, budget, deadline);
         if (step == null) {
             stepRows = Math.min(stepRows, to.rowsSince(from)) / 4;

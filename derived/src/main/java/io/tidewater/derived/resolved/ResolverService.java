@@ -54,7 +54,8 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
                 pieces.workers(),
                 Threads.platform("resolver-step", 4 * quarter),
                 Threads.platform("resolver-lookup", quarter),
-                Threads.platform("resolver-save", quarter), Threads.platform("resolver-answer", Math.min(4, quarter)),
+                Threads.platform("resolver-save", quarter),
+                Threads.platform("resolver-answer", Math.min(4, quarter)),
                 pieces.saved(),
                 new ViewPartials(parts, views.reader(), pieces.saved()),
                 new AtomicInteger(),
@@ -194,6 +195,7 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
             isClosed = true;
             apply(ClusterState.UNKNOWN);
         }
-        List.of(shared.stepping(), shared.lookingUp(), shared.saving(), shared.answering()).forEach(Threads::close);
+        List.of(shared.stepping(), shared.lookingUp(), shared.saving(), shared.answering())
+                .forEach(Threads::close);
     }
 }

@@ -31,8 +31,8 @@ final class Stepper {
     private static final int LOOKUP_COPIES = 4;
 
     private static final int MAX_SEEDED_SHARE = 4;
-/** Each read would have to repeat the lookups that a step gives up. */
-private static final int LOOKUP_ATTEMPTS = 2;
+    /** Each read would have to repeat the lookups that a step gives up. */
+    private static final int LOOKUP_ATTEMPTS = 2;
 
     /**
      * @param unresolved the times of the deaths that may be missing
@@ -152,9 +152,9 @@ private static final int LOOKUP_ATTEMPTS = 2;
             unresolved = unresolved.span(read.isEmpty() ? Times.ALL : Times.before(read.first()));
         }
         List<PackedRows> found = sought.isEmpty() ? List.of() : null;
-for (int attempt = 0; found == null && attempt < LOOKUP_ATTEMPTS; attempt++) {
-found = lookUp(table, to.cut(), soughtKeys, sought.overlaps(deleted), budget, deadline);
-}
+        for (int attempt = 0; found == null && attempt < LOOKUP_ATTEMPTS; attempt++) {
+            found = lookUp(table, to.cut(), soughtKeys, sought.overlaps(deleted), budget, deadline);
+        }
         if (found == null) {
             unresolved = unresolved.span(sought);
         } else {

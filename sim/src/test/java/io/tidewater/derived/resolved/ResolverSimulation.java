@@ -1,16 +1,5 @@
 package io.tidewater.derived.resolved;
 
-import io.tidewater.derived.resolved.Budget;
-import io.tidewater.derived.resolved.Unlisted;
-import io.tidewater.derived.resolved.ResolvedManifest;
-import io.tidewater.derived.resolved.RowPacker;
-import io.tidewater.derived.resolved.ResolvedPiece;
-import io.tidewater.derived.resolved.Times;
-import io.tidewater.derived.resolved.DeadAtCut;
-import io.tidewater.derived.resolved.ResolvedChain;
-import io.tidewater.derived.resolved.Gap;
-import io.tidewater.derived.resolved.Boundary;
-import io.tidewater.derived.resolved.Stepper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.PositionLookup;
@@ -121,7 +110,7 @@ final class ResolverSimulation {
         Stepper current = stepper;
         stepper = null;
         int[] readsLeft = {random.nextInt(60)};
-table.fails = () -> readsLeft[0]-- <= 0;
+        table.fails = () -> readsLeft[0]-- <= 0;
         try {
             if (current == null) {
                 current = new Stepper(packer, table, null, someRecentTimes());

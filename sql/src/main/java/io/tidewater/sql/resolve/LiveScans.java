@@ -116,7 +116,7 @@ public final class LiveScans implements Scans {
         TableDefinition table = startOf(request.cut()).table;
         boolean isNarrow =
                 request.filters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
-        
+
         RowMask live = from.liveRows(table, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline);
         if (live == null) {
             return null;
@@ -152,8 +152,6 @@ public final class LiveScans implements Scans {
         return new ResumedStream(Stream.ofNullable(first).toList(), rows, first == null);
     }
 
-    
-
     /** A view's live partial rows, or null if the lists cannot help. */
     @Nullable
     BatchStream subtract(
@@ -170,8 +168,11 @@ public final class LiveScans implements Scans {
                 null,
                 read.keyFilters(),
                 read.rowFilters());
-        // A fresh cut waits for the stage's next step. Only a read of a few groups takes so little heap that any number can.
-        if (current.table().primaryKey() != null && hasLists(current.table()) && read.keyFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty())) {
+        // A fresh cut waits for the stage's next step. Only a read of a few groups takes so little heap that any number
+        // can.
+        if (current.table().primaryKey() != null
+                && hasLists(current.table())
+                && read.keyFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty())) {
             owner.willWait();
         }
         return lists == null ? null : lists.subtract(current, written, live, owner.owning(stored), deadline);
@@ -185,7 +186,7 @@ public final class LiveScans implements Scans {
     @Nullable
     BatchStream overListed(ResolvingScan.Candidates rows, ScanRequest request, LazyScan owner, Deadline deadline) {
         DeadLists from = lists;
-        
+
         RowMask live = from == null || request.columns().contains(Column.SIGN)
                 ? null
                 : from.liveRows(
