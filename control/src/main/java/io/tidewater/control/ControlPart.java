@@ -224,7 +224,7 @@ public final class ControlPart implements AutoCloseable {
     }
 
     /** Says how much of its CPU, and of its room for a backlog, this node uses. When many are short, their role gets more nodes. */
-    public void reportPressed(int cpuPercent, int backlogPercent) {
+    public void reportPressure(int cpuPercent, int backlogPercent) {
         link.reportPressure(cpuPercent, backlogPercent);
     }
 

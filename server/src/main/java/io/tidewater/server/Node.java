@@ -216,7 +216,7 @@ public final class Node implements AutoCloseable {
                 new Pressure(
                         Pressure.cpuShare(own.cores(), background.pacer()::noteCpu),
                         log::fill,
-                        control::reportPressed));
+                        control::reportPressure));
         background.repeat(
                 "Watching the machine",
                 timer,

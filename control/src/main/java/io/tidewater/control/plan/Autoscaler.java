@@ -94,14 +94,20 @@ public final class Autoscaler {
 
     Resize resizeReaders(Nodes nodes, long nowMillis) {
         List<String> readers = nodes.draft().reads().readers();
-        if (areMany(readers, id -> cpu(nodes, id) > CALM_PERCENT)) {
+        if (areMany(readers, id -> Math.max(cpu(nodes, id), hashed(nodes, id)) > CALM_PERCENT)) {
             readersNeededAtMillis = nowMillis;
         }
         if (!areMany(readers, id -> cpu(nodes, id) > BUSY_READER_PERCENT && (nodes.isWarm(id) || nodes.isRead(id)))
                 || !haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
             readersHadCpuAtMillis = nowMillis;
         }
-        if (nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS
+        // Two of a few readers can be full of one subject, which more readers would not divide.
+        boolean areFull = 2
+                        * readers.stream()
+                                .filter(id -> hashed(nodes, id) > BUSY_READER_PERCENT)
+                                .count()
+                > readers.size();
+        if ((areFull || nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS)
                 && nowMillis - readersGrewAtMillis >= RELIEF_MILLIS) {
             readersGrewAtMillis = nowMillis;
             return Resize.DOUBLE;
@@ -141,6 +147,10 @@ public final class Autoscaler {
 
     private static int cpu(Nodes nodes, String nodeId) {
         return nodes.health().usage(nodeId).cpuPercent();
+    }
+
+    private static int hashed(Nodes nodes, String nodeId) {
+        return nodes.health().usage(nodeId).mirrors().hashedPercent();
     }
 
     private static int backlog(Nodes nodes, String nodeId) {

@@ -258,7 +258,8 @@ final class ShardPlanner {
     /** The share of its budget that a reader would use with so many more bytes. */
     private double fill(String reader, double moreBytes) {
         long budgetBytes = usageOf(reader).budgetBytes();
-        return (heldBytes.getOrDefault(reader, 0.0) + moreBytes) / (budgetBytes > 0 ? budgetBytes : usualBudgetBytes);
+        return (heldBytes.getOrDefault(reader, 0.0) + usageOf(reader).hashedBytes() + moreBytes)
+                / (budgetBytes > 0 ? budgetBytes : usualBudgetBytes);
     }
 
     private MirrorUsage usageOf(String nodeId) {

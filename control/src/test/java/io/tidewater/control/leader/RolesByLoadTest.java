@@ -142,6 +142,19 @@ class RolesByLoadTest {
     }
 
     @Test
+    void readersDoubleWhenManySmallMirrorsFillThem() {
+        start(27);
+
+        for (MirrorUsage full : List.of(
+                new MirrorUsage(BUDGET_BYTES, 700, 4, false, List.of()),
+                new MirrorUsage(BUDGET_BYTES, 10, 24, false, List.of()))) {
+            int count = reads().readers().size();
+            reads().readers().forEach(id -> cluster.nodes.get(id).link.setMirrors(full));
+            cluster.runUntil("they double", 8_000, () -> reads().readers().size() == 2 * count);
+        }
+    }
+
+    @Test
     void aSmallTableIsDividedByItsReads() {
         start(18);
 
@@ -263,7 +276,7 @@ class RolesByLoadTest {
         MirrorUsage.Table table = new MirrorUsage.Table(tableId, perSecond / cluster.nodes.size(), bytes);
         cluster.nodes
                 .values()
-                .forEach(node -> node.link.setMirrors(new MirrorUsage(BUDGET_BYTES, false, List.of(table))));
+                .forEach(node -> node.link.setMirrors(new MirrorUsage(BUDGET_BYTES, 0, 0, false, List.of(table))));
         cluster.run(seconds * 1_000L);
     }
 

@@ -73,7 +73,7 @@ final class Builder implements Holding {
                 sources.node().peers(),
                 loop,
                 wanted,
-                Owners.donorsFor(self, owners, state, ThreadLocalRandom.current()),
+                Owners.donorsFor(self, wanted.topic().subject, state, ThreadLocalRandom.current()),
                 first,
                 roomBytes);
         stage = copy;

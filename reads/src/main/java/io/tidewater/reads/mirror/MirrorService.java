@@ -12,6 +12,7 @@ import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.task.Threads;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -114,10 +115,19 @@ public final class MirrorService implements AutoCloseable {
     private void report() {
         ClusterState state = sources.cluster().state();
         Map<Topic, Long> needed = new HashMap<>();
+        LongSummaryStatistics hashed = new LongSummaryStatistics();
         mirrors.neededBytes().forEach((topic, bytes) -> {
             Mirror mirror = mirrors.serving(topic);
-            if (topic.subject.shardCount() == 1
-                    || Owners.of(state, topic.subject).contains(sources.node().nodeId())) {
+            boolean isWhole = topic.subject.shardCount() == 1;
+            boolean isOwned =
+                    Owners.of(state, topic.subject).contains(sources.node().nodeId());
+            if (isWhole
+                    && isOwned
+                    && mirror != null
+                    && Owners.listed(state, topic.subject).isEmpty()) {
+                hashed.accept(bytes);
+            }
+            if (isWhole || isOwned) {
                 needed.put(topic, bytes);
             } else if (mirror != null) {
                 mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "Its shard has other owners"));
@@ -126,7 +136,11 @@ public final class MirrorService implements AutoCloseable {
         List<MirrorUsage.Table> tables = meter.measure(needed);
         sources.cluster()
                 .reportMirrors(new MirrorUsage(
-                        mirrors.maxBytes(), needed.keySet().stream().anyMatch(mirrors::isComing), tables));
+                        mirrors.maxBytes(),
+                        hashed.getSum(),
+                        (int) hashed.getCount(),
+                        needed.keySet().stream().anyMatch(mirrors::isComing),
+                        tables));
         reporting = false;
         if (!tables.isEmpty()) {
             keepReporting();

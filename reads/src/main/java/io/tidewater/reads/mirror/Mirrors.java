@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.task.Threads;
 import java.util.Collections;
@@ -25,7 +26,6 @@ final class Mirrors {
     private static final Logger LOG = LoggerFactory.getLogger(Mirrors.class);
     private static final long TICK_MILLIS = 100;
     private static final int MAX_SUBJECTS = 256;
-    private static final int MAX_MIRRORS = 32;
     private static final int MAX_BUILDS = 4;
     private static final long GUESS_MILLIS = 300_000;
 
@@ -193,7 +193,7 @@ final class Mirrors {
         if (lacksRows
                 && slot.building == null
                 && slot.demand.restMillis(now) == 0
-                && (mirror != null || servingCount < MAX_MIRRORS)) {
+                && (mirror != null || servingCount < MirrorUsage.MAX_MIRRORS)) {
             slot.demand.miss(pull.since());
             build(pull.topic(), slot, slot.demand.beginAttempt(now));
         }
@@ -259,7 +259,7 @@ final class Mirrors {
     }
 
     private boolean hasPlaceFor(Slot wanting) {
-        return (wanting.serving != null || servingCount < MAX_MIRRORS)
+        return (wanting.serving != null || servingCount < MirrorUsage.MAX_MIRRORS)
                 && slots.values().stream().filter(slot -> slot.building != null).count() < MAX_BUILDS;
     }
 

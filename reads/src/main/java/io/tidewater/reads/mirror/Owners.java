@@ -16,6 +16,9 @@ final class Owners {
     /** A smaller cluster has one owner for a subject, since each has every leader go through its new rows. */
     private static final int TWIN_NODES = 8;
 
+    /** When many readers come at once, both owners may be new. The former ones are then among the next few in the hash's order. */
+    private static final int RUNNERS_UP = 8;
+
     private Owners() {}
 
     /** The nodes that serve short reads, in the order of their IDs. */
@@ -98,14 +101,20 @@ final class Owners {
      * Whom a node asks for a copy, in turn. One that is no owner tries any node first, so when many become busy together their
      * copies spread from one another. The first owner comes last, since it makes the mirror if nobody has it.
      */
-    static List<String> donorsFor(String self, List<String> owners, ClusterState state, RandomGenerator random) {
+    static List<String> donorsFor(String self, Subject subject, ClusterState state, RandomGenerator random) {
+        List<String> owners = of(state, subject);
         List<String> others = readers(state).stream()
                 .filter(node -> !node.equals(self) && !owners.contains(node))
                 .toList();
         Stream<String> any = owners.contains(self) || others.isEmpty()
                 ? Stream.empty()
                 : Stream.of(others.get(random.nextInt(others.size())));
-        return Stream.concat(any, owners.reversed().stream().filter(owner -> !owner.equals(self)))
+        boolean wouldScan = owners.indexOf(self) == 0
+                && subject.shardCount() == 1
+                && !state.reads().readers().isEmpty();
+        Stream<String> runnersUp = others.stream().sorted(orderFor(subject)).limit(wouldScan ? RUNNERS_UP : 0);
+        return Stream.of(any, owners.reversed().stream().filter(owner -> !owner.equals(self)), runnersUp)
+                .flatMap(donors -> donors)
                 .toList();
     }
 }

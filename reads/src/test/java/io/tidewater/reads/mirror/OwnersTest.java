@@ -7,8 +7,10 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.ReadPlacement;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -69,6 +71,29 @@ class OwnersTest {
         assertThat(Owners.shardCount(state, view)).isEqualTo(1);
         assertThat(Owners.of(state, view)).hasSize(2).isSubsetOf(placement.readers());
         assertThat(Owners.of(state, WHOLE)).hasSize(2).isSubsetOf(placement.readers());
+    }
+
+    @Test
+    void newOwnersMostlyFindAFormerOneAfterALostZonesReadersAreReplaced() {
+        ClusterState before = withReaders(IntStream.range(0, 30));
+        ClusterState after = withReaders(IntStream.range(0, 45).filter(node -> node % 3 != 1));
+
+        long scans = IntStream.range(0, 200)
+                .mapToObj(table -> new Subject(table, 1, 0, null, List.of(), 0, -1, 0, 1))
+                .filter(subject -> !Owners.of(before, subject)
+                        .contains(Owners.of(after, subject).getFirst()))
+                .filter(subject -> Collections.disjoint(
+                        Owners.donorsFor(Owners.of(after, subject).getFirst(), subject, after, new Random(1)),
+                        Owners.of(before, subject)))
+                .count();
+
+        assertThat(scans).isLessThan(10);
+    }
+
+    private static ClusterState withReaders(IntStream readers) {
+        ReadPlacement placement =
+                new ReadPlacement(readers.mapToObj(node -> "n" + node).toList(), List.of(), List.of());
+        return new ClusterState(1, 1, cluster(300, _ -> false).members(), Map.of(), History.NONE, placement);
     }
 
     private static int numberOf(String node) {
