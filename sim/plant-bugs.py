@@ -177,6 +177,21 @@ CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
 LEASE_SIMULATION = "io.tidewater.control.leader.LeaseSimulation"
 RESTORE_SIMULATION = "io.tidewater.sim.RestoreSimulation"
 ERA_SIMULATION = "io.tidewater.sim.EraSimulation"
+RESOLVER_BUGS = {
+    "piece-beyond-the-cut": ("DeadAtCut", "chain.get(within - 1).to()", "chain.get(within - 1).from()"),
+    "rival-beyond-the-cut": ("Deaths", "&& rows.isWithin(row, through)", ""),
+    "old-deaths-again": ("Deaths", "!rows.isWithin(row, before) &&", ""),
+    "ties-ignore-partition": ("PackedRows", "Integer.compare(partition(row), others.partition(other))", "0"),
+    "forgotten-times-held": ("Stepper", "shard.holds(rows.time(row)) ? shard : null", "shard"),
+    "unread-rows-resolved": ("Stepper", "rowCount != to.rowsSince(from) ||", ""),
+    "epochs-count-rows": ("Stepper", "|| !to.hasEpochsOf(from)", ""),
+    "failed-lookups-resolved": ("Stepper", "unresolved = unresolved.span(sought);", ""),
+    "saved-piece-divides": ("ResolvedPiece", "summary.touched(), true", "summary.unresolved(), true"),
+    "settles-all-times": ("ResolvedPiece", "unresolved.intersect(Times.before(settled.first()))", "Times.NONE"),
+    "removed-rows-still-win": ("Unlisted", "old.lists(late.removeAll(dead).build())", "List.of()"),
+    "subtracts-twice": ("Unlisted", "dead, listed, true", "dead, List.of(), true"),
+}
+
 BUGS = {
     name: (module, simulation, *bug)
     for module, simulation, bugs in [
@@ -187,6 +202,7 @@ BUGS = {
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
         ("reads", "io.tidewater.reads.mirror.HubSimulation", MIRROR_BUGS),
+        ("derived", "io.tidewater.derived.resolved.ResolverSimulation", RESOLVER_BUGS),
         ("control", RESTORE_SIMULATION, RESTORE_BUGS),
         ("control", ERA_SIMULATION, ERA_BUGS),
         ("lake", RESTORE_SIMULATION, SURVIVOR_BUGS),
