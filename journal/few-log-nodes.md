@@ -1,5 +1,7 @@
 # A large cluster keeps its logs on few nodes
 
+The sizes and the rules for growing have since been [replaced](roles-by-load.md).
+
 **Problem.** 300 nodes of two cores used 124 cores for a job that takes three nodes 10, and as many at 1.5M rows a second as at 4M.
 [Half of it](small-machines.md#where-the-cores-go) was the log: each leader got 155 batches a second, so nearly every batch had a round of replication and three
 fsyncs to itself, 1.35 ms in all. Every read also heard from 300 leaders, and waited for the worst of their hosts.
