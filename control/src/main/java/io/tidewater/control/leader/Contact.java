@@ -17,6 +17,8 @@ final class Contact {
     /** Longer than a seal or a collection keeps a machine busy. */
     private static final long LASTING_MILLIS = 3_000;
 
+    private static final long LATELY_MILLIS = 60_000;
+
     private static final long RETRY_MILLIS = 20;
     private static final long DOWN_RETRY_MILLIS = 500;
     /** Each relapse doubles the time until a node counts as steady, at most this many times. */
@@ -48,6 +50,7 @@ final class Contact {
     private long unansweredSinceMillis = NEVER;
     private long refusedAtMillis = NEVER;
     private long unsaturatedAtMillis;
+    private long saturatedAtMillis = NEVER;
     private long busyAtMillis;
 
     /** Its latest report when the change in flight was proposed. */
@@ -94,7 +97,8 @@ final class Contact {
                 ? Cpu.UNKNOWN
                 : new Cpu(
                         report.cpuPercent(),
-                        answeredAtMillis - unsaturatedAtMillis >= LASTING_MILLIS,
+                        answeredAtMillis == saturatedAtMillis,
+                        answeredAtMillis - saturatedAtMillis < LATELY_MILLIS,
                         answeredAtMillis - busyAtMillis >= LASTING_MILLIS);
     }
 
@@ -214,6 +218,7 @@ final class Contact {
         answeredAtMillis = nowMillis;
         aliveAtMillis = sentAtMillis;
         unsaturatedAtMillis = answer.cpuPercent() < Cpu.SATURATED_PERCENT ? nowMillis : unsaturatedAtMillis;
+        saturatedAtMillis = nowMillis - unsaturatedAtMillis >= LASTING_MILLIS ? nowMillis : saturatedAtMillis;
         busyAtMillis = answer.cpuPercent() > Cpu.SPARE_PERCENT ? nowMillis : busyAtMillis;
         failed = false;
         suspected = false;

@@ -19,19 +19,27 @@ final class Balancer {
     /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
     static final int MAX_MOVES_PER_NODE = 128;
 
+    /** See {@link Nodes#movesSparingly}. */
+    private static final int FEW_ROUNDS = 3;
+
     private record Swap(String outgoing, String incoming, List<String> replicas) {}
 
     private final Draft draft;
     private final Nodes nodes;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
-    private final Ramp leaderships = new Ramp();
-    private final Ramp replicas = new Ramp();
+    private final Ramp leaderships;
+    private final Ramp replicas;
 
     Balancer(Draft draft, Nodes nodes) {
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
+        int partitions =
+                draft.tables().values().stream().mapToInt(Draft.Table::size).sum();
+        int leastStep = nodes.movesSparingly() ? Math.ceilDiv(partitions, FEW_ROUNDS * ring.size()) : 0;
+        leaderships = new Ramp(Math.max(1, leastStep));
+        replicas = new Ramp(Ring.REPLICAS * leastStep);
         for (Draft.Table table : draft.tables().values()) {
             for (int partition = 0; partition < table.size(); partition++) {
                 leaderships.has(table.get(partition).leader());
@@ -98,8 +106,11 @@ final class Balancer {
     /** Takes the first step of each trade. That brings both partitions nearest to their new homes, so later rounds finish it. */
     void trade(List<Trades.Trade> trades) {
         for (Trades.Trade trade : trades) {
-            if (Stream.concat(trade.busyHome().stream(), trade.quietHome().stream())
-                    .allMatch(this::isFitToLead)) {
+            boolean isNeeded =
+                    !nodes.movesSparingly() || cpu(trade.busyHome().getFirst()).percent() > Cpu.TRADING_PERCENT;
+            if (isNeeded
+                    && Stream.concat(trade.busyHome().stream(), trade.quietHome().stream())
+                            .allMatch(this::isFitToLead)) {
                 step(trade.table(), trade.busy(), trade.quietHome());
                 step(trade.table(), trade.quiet(), trade.busyHome());
             }
@@ -226,6 +237,7 @@ final class Balancer {
     private boolean mayGainLeadership(String nodeId, Assignment assignment) {
         Cpu cpu = cpu(nodeId);
         return isFitToLead(nodeId)
+                && !(cpu.latelySaturated() && nodes.movesSparingly())
                 && cpu.mayTakeFrom(cpu(assignment.leader()))
                 && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
     }

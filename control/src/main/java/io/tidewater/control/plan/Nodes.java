@@ -35,6 +35,14 @@ record Nodes(Draft draft, Health health) {
         return !health.usage(nodeId).mirrors().tables().isEmpty();
     }
 
+    /**
+     * Every read waits for each round that moves any partition. Among many machines some one is always short of CPU, so a large
+     * cluster would never rest if it balanced as finely as a small one does.
+     */
+    boolean movesSparingly() {
+        return !draft.reads().readers().isEmpty();
+    }
+
     boolean isWarm(String nodeId) {
         return matches(nodeId, member -> !member.cold());
     }

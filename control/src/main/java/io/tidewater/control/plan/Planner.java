@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Changes a draft toward where things should be. Each step looks only at the present, so any leader can take it up. */
 public final class Planner {
@@ -166,6 +167,16 @@ public final class Planner {
         return nodes.health().isLost(nodeId) || nodes.health().isSlow(nodeId);
     }
 
+    /** Whether a large cluster's writes or short reads wait for it. */
+    private boolean isWaitedFor(String nodeId) {
+        return nodes.movesSparingly()
+                && Stream.of(
+                                draft.ring(),
+                                draft.reads().readers(),
+                                draft.reads().hubs())
+                        .anyMatch(role -> role.contains(nodeId));
+    }
+
     private Optional<String> chooseCommitter() {
         Set<String> ring = Set.copyOf(draft.ring());
         Map<String, Integer> duties = new HashMap<>();
@@ -176,6 +187,7 @@ public final class Planner {
                         || member.roles().contains(Member.Role.QUERY))
                 .min(Comparator.<Member, Boolean>comparing(member -> isUnfitToCommit(member.id()))
                         .thenComparing(member -> !member.isOnDuty())
+                        .thenComparing(member -> isWaitedFor(member.id()))
                         .thenComparing(member -> duties.getOrDefault(member.id(), 0))
                         .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
                         .thenComparing(member -> ring.contains(member.id())))

@@ -14,6 +14,12 @@ final class Ramp {
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> gained = new HashMap<>();
 
+    private final int leastStep;
+
+    Ramp(int leastStep) {
+        this.leastStep = leastStep;
+    }
+
     void has(String nodeId) {
         held.merge(nodeId, 1, Integer::sum);
     }
@@ -28,10 +34,11 @@ final class Ramp {
     }
 
     int smallStep(String nodeId) {
-        return Math.max(1, held.getOrDefault(nodeId, 0) / SMALL_STEPS);
+        return Math.max(leastStep, held.getOrDefault(nodeId, 0) / SMALL_STEPS);
     }
 
     boolean allows(String nodeId) {
-        return gained.getOrDefault(nodeId, 0) < Math.max(FIRST_GAIN, held.getOrDefault(nodeId, 0) / 2);
+        return gained.getOrDefault(nodeId, 0)
+                < Math.max(Math.max(FIRST_GAIN, leastStep), held.getOrDefault(nodeId, 0) / 2);
     }
 }

@@ -5,6 +5,7 @@ import static io.tidewater.spi.cluster.Member.Role.INGEST;
 import static io.tidewater.spi.cluster.Member.Role.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.MirrorUsage;
 import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.ArrayList;
@@ -32,6 +33,10 @@ class RolesByLoadTest {
         assertThat(zonesOf(reads().hubs())).containsOnly(hubs / 3L).hasSize(3);
         assertThat(reads().readers()).hasSize(readers);
         if (readers > 0) {
+            assertThat(cluster.state().tables().values().iterator().next().committer())
+                    .isNotIn(ring())
+                    .isNotIn(reads().readers())
+                    .isNotIn(reads().hubs());
             assertThat(zonesOf(reads().readers())).containsOnly(readers / 3L);
             assertThat(reads().readers()).doesNotContainAnyElementsOf(ring());
             assertThat(reads().hubs())
@@ -238,6 +243,23 @@ class RolesByLoadTest {
                     .filteredOn(member -> !member.isOnDuty())
                     .hasSize(late.size() == 2 ? 2 : 0);
         }
+    }
+
+    @Test
+    void aLogNodeWhoseHostKeepsTakingItsCpuPausesPartitionsOnlyAFewTimes() {
+        start(36);
+        Simulation.Node node = cluster.nodes.get(ring().getFirst());
+        int rounds = 0;
+
+        for (int second = 0; second < 240; second++) {
+            node.link.setCpuPercent(second < 120 && second % 30 < 10 ? 100 : 60);
+            int epochs = cluster.assignments().mapToInt(Assignment::epoch).sum();
+            cluster.run(1_000);
+            rounds += cluster.assignments().mapToInt(Assignment::epoch).sum() > epochs ? 1 : 0;
+        }
+
+        assertThat(rounds).isBetween(2, 6);
+        Placements.assertEven(cluster, 12);
     }
 
     @Test
