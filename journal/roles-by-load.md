@@ -47,6 +47,18 @@ A single owner's move needs nothing of the kind, since its twin serves.
 - **A move overfilled a disk.** Twelve nodes with six in the ring and 400 MiB each lost their store at `--scale 0.04`. The ring doubled in one step, and every node held backlog 10 s later, with no wrong answer. But they ended with 92 to 438 MB, since two producers wrote 62% of the rows and moves go by count.
   No replica now moves for balance to a fuller disk. Homes by bytes would mend the rest, and are not built.
 
+## On 300 machines
+
+With default settings, the cluster chose 60 log nodes, 30 readers and 6 hubs. Within about 4 s of the burst's start it had divided the readings into 32 and 8 shards, and no size changed after that. In the second minute, a log node took 0.53 of a core, a reader 0.16 and a hub 0.25.
+Calls from a coordinator to an owner were about as many as the view reads, so the client did send lookups to their owners.
+
+Two things were wrong. All three committers were readers, since both are taken in the order of IDs. And the controller made a change in every second, while each 5 s had a write that stalled for 80 to 200 ms.
+
+The run did not record what changed. The likely cause is the few machines whose hosts took their CPU: such a node gave away a sixth of its leaderships in each second, and got them back from one a second up. A simulated node that is saturated for 10 s in every 30, for two minutes, caused 64 rounds of moves.
+With steps of a third of its share, and a minute before any goes back, it causes at most six. Small clusters keep the fine steps, since one node there is a third of the capacity.
+
+Replacing such a node by a spare one was the other option. It takes as many rounds, copies replicas too, and the hosts' trouble passed within a minute.
+
 ## The controller with 1,000 members
 
 `CostTest`, simulated, with 2,272 partitions and default sizes. The CPU is the leader's deciding alone, without sockets, in one run on a busy machine.

@@ -104,14 +104,16 @@ final class Crew {
                         size, (int) able.stream().map(Member::zone).distinct().count());
     }
 
-    /** Voters, and then readers and hubs, come last. */
+    /** Voters and committers, and then readers and hubs, come last. */
     private List<String> recruits(List<String> staying, Predicate<String> eligible, int quota) {
         Set<String> present = new HashSet<>(draft.ring());
         Map<String, Integer> counts = countByZone(staying);
         Set<String> reading = new HashSet<>(draft.reads().readers());
         reading.addAll(draft.reads().hubs());
+        Set<String> committers = nodes.committers();
         Comparator<Member> preference = Comparator.comparing((Member member) -> reading.contains(member.id()))
-                .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER));
+                .thenComparing(
+                        member -> member.roles().contains(Member.Role.CONTROLLER) || committers.contains(member.id()));
         List<String> recruits = new ArrayList<>();
         for (Member member :
                 draft.members().values().stream().sorted(preference).toList()) {

@@ -4,7 +4,9 @@ import io.tidewater.control.state.Draft;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What each node is fit for, by the draft and by its health. */
 record Nodes(Draft draft, Health health) {
@@ -41,6 +43,10 @@ record Nodes(Draft draft, Health health) {
      */
     boolean movesSparingly() {
         return !draft.reads().readers().isEmpty();
+    }
+
+    Set<String> committers() {
+        return draft.tables().values().stream().map(Draft.Table::committer).collect(Collectors.toSet());
     }
 
     boolean isWarm(String nodeId) {

@@ -53,15 +53,18 @@ public final class ReadRoles {
                 allRead ? queryNodes : Math.clamp(queryNodes / MEMBERS_PER_READER, MIN_READERS, MAX_IDLE_READERS);
         int hubCount = Math.clamp(Math.max(ring.size(), leastLogNodes) / LOG_NODES_PER_HUB, MIN_HUBS, MAX_HUBS);
         List<Member> eligible = eligible(nodes);
+        Set<String> committers = nodes.committers();
 
         // A cluster that outgrows "all" under load keeps those that are read, and lets them go slowly.
         List<String> current = before.readers().isEmpty()
                 ? eligible.stream().map(Member::id).filter(nodes::isRead).toList()
                 : before.readers();
-        NodePool readers = new NodePool(current, eligible, member -> cost(member, ring, before.hubs()::contains));
+        NodePool readers =
+                new NodePool(current, eligible, member -> cost(member, ring, committers, before.hubs()::contains));
         Resize resize = isRound ? autoscaler.resizeReaders(nodes, nowMillis) : Resize.KEEP;
         readers.growTo(Math.max(leastReaders, resize.grown(before.readers().size())));
-        NodePool hubs = new NodePool(before.hubs(), eligible, member -> cost(member, ring, readers::contains));
+        NodePool hubs =
+                new NodePool(before.hubs(), eligible, member -> cost(member, ring, committers, readers::contains));
         hubs.growTo(hubCount);
 
         boolean isSettled = isRound
@@ -109,10 +112,10 @@ public final class ReadRoles {
     }
 
     /** A node with nothing else to do is best, and one with logs is worst. */
-    private static int cost(Member member, Set<String> ring, Predicate<String> hasOtherRole) {
+    private static int cost(Member member, Set<String> ring, Set<String> committers, Predicate<String> hasOtherRole) {
         return (ring.contains(member.id()) ? 4 : 0)
                 + (hasOtherRole.test(member.id()) ? 2 : 0)
-                + (member.roles().contains(Member.Role.CONTROLLER) ? 1 : 0);
+                + (member.roles().contains(Member.Role.CONTROLLER) || committers.contains(member.id()) ? 1 : 0);
     }
 
     private static boolean all(Nodes nodes, NodePool readers, Predicate<MirrorUsage> reports) {
