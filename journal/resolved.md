@@ -35,17 +35,32 @@ file's scan could fail on a dead row.
 
 ## Under load
 
-The workload `corrections` did not fit the shared machine: without a key it already had acknowledgments 7 s late. These runs had 200 producers, 96 partitions and 150,000 or 300,000 rows/s, on nodes of 4 GiB, under load averages of 80 to 390.
-None held its limits, and none had a wrong answer among about 3,000. In its one calm stretch of 10 s, view reads had a p99 of 450 ms and the stage a lag of 440 ms. Steps took 0.11 cores, and all scans 0.36.
+The workload `corrections` did not fit the shared machine: without a key it already had acknowledgments 7 s late. So the aims at 300,000 rows/s from 9,000 producers are not measured. These single runs of 40 to 60 s had 200 producers,
+96 partitions and all of its reads, on three warm nodes of 4 GiB that shared seven cores with the generator and other work. No answer was wrong.
 
-A starved machine was good for finding how the stage falls over:
+| | No key | Primary key | With a backfill |
+|---|---|---|---|
+| Live rows/s | 150,000 | 150,000 | 50,000, and 300,000 old ones |
+| Cores | 2.4 | 4.3 | 4.4 |
+| Acknowledgment, p50 / p99 ms | 1.6 / 43 | 1.8 / 73 | 2.3 / 165 |
+| Write-to-answer, limit 100 | 7 / 51 | 10 / 142 | 13 / 207 |
+| View, limit 1,000 | 4 / 12 | 271 / 1,479 | 226 / 633 |
+| Aggregate of 10 s, limit 1,000 | 8 / 94 | 350 / 2,316 | 294 / 692 |
+| Billing totals, limit 10,000 | 94 / 169 | 379 / 689 | 3,848 / 4,989 |
+| Lag of `resolved` | | 331 / 1,489 | 1,615 / 4,747 |
+
+So a key costs 1.8 times the CPU, and three limits were missed. Views and aggregates missed theirs only in the 10 s after a profiler was attached. Steps took 0.08 cores, answers 0.06 and scans 0.8. The largest part of
+that, a quarter, was finding each row's block in `PositionLookup`, for the aggregate, which can no longer build on its last answer. Most of a view read is its wait for the next step.
+
+Nodes that started cold under such a load, with load averages of 100 to 390, did not catch up within a minute, and their views and aggregates timed out. That still happened after the first four repairs below, and was not tried after the last.
 
 | What happened | Cause | Now |
 |---|---|---|
 | Late lookups ran out of spill space | Each row took a list of 2,000 positions through DuckDB's window. Reads of changes did so too | The list is tested before the window |
 | A resolver that was 5 s late stayed late | Reads gave up on it, and took all the CPU for resolving by themselves | They wait for it, and take turns if they must do without |
 | By reading the code, a resolver that began over 10 s behind would look up every row | It chose what to hold in memory by the clock | By the times of the rows that it is about to read |
-| The resolver's node ran out of heap, twice | Most likely a late step ended hundreds of waits at once, and each answer copied its contested rows. No heap was dumped | At most four answers at a time. It did not recur in the one run since |
+| The resolver's node ran out of heap, twice | Most likely a late step ended hundreds of waits at once, and each answer copied its contested rows. No heap was dumped | At most four answers at a time. It did not recur in four runs |
+| On a starved machine, nearly every read looked up rows itself | Probably a slow store, which turned off the steps' lookups for a minute | They stop only while it is down |
 
 The simulation caught all of twelve planted bugs, the hardest at seed 80.
 
