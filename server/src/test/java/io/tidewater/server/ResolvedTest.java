@@ -8,11 +8,17 @@ import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.server.sql.Answer;
 import io.tidewater.server.sql.PlainDuck;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.stage.DerivedStages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -112,12 +118,14 @@ class ResolvedTest {
     }
 
     @Test
-    void theListsOutliveTheirNodeAndRetention() throws SQLException {
+    void theListsOutliveTheirNodeLostPartialsAndRetention() throws SQLException {
         create(true);
         write(3, 700, 50);
         client.whenReached("durable", List.of(tokenOf(freshCut()))).join();
         InProcessCluster.eventually(() -> metric("resolver_saves_total") > 0 && metric("resolver_unsaved_pieces") == 0);
+        loseObjects(".piece");
         for (int node = 0; node < InProcessCluster.NODES; node++) {
+
             cluster.stop(node);
             cluster.start(node);
             cluster.awaitServing(node);
@@ -179,6 +187,21 @@ class ResolvedTest {
         for (int repeat = 0; repeat < 40; repeat++) {
             assertThat(Answer.of(client.query(always)).differenceFrom(duck.query(always), false))
                     .isEmpty();
+        }
+    }
+
+    private static void loseObjects(String ending) {
+        Settings settings = new Settings(
+                Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
+        try (StoreClient objects = new StoreClient(settings, new Metrics())) {
+            Deadline deadline = Deadline.afterMillis(10_000);
+            String folder = "derived/%x/%x/".formatted(freshCut().tableId(), DerivedStages.RESOLVED_ID);
+            List<String> keys = objects.store().list(folder, "", deadline).stream()
+                    .map(ObjectStore.Entry::key)
+                    .filter(name -> name.endsWith(ending))
+                    .toList();
+            assertThat(keys).isNotEmpty();
+            objects.store().delete(keys, deadline).requireNone();
         }
     }
 
