@@ -45,6 +45,8 @@ final class Nodes {
 
     private static final int CALLS_BEFORE_MOVING_ON = 32;
 
+    private static final int MAX_READERS_WITHOUT_HOMES = 8;
+
     /** The cluster stops naming a node for reads while it is cold or slow. */
     private static final long RELEARN_NANOS = SECONDS.toNanos(2);
 
@@ -112,6 +114,20 @@ final class Nodes {
         List<String> known = Objects.requireNonNullElse(readers, addresses);
         String chosen = answeringFrom(known, Math.floorMod(round, Math.min(count, known.size())));
         return health.isSuspect(chosen) ? answeringFrom(addresses, round) : chosen;
+    }
+
+    /**
+     * Where this client sends a statement while that node is not busy, or null if there are so few that any will do. A node keeps an
+     * aggregate's last answer for a few seconds, and then reads only the rows since.
+     */
+    @Nullable
+    String homeOf(String statement) {
+        List<String> named = readers;
+        if (named == null || named.size() <= MAX_READERS_WITHOUT_HOMES) {
+            return null;
+        }
+        String home = named.get(Math.floorMod(statement.hashCode(), NODES_FOR_QUICK_CALLS));
+        return health.isSuspect(home) ? null : home;
     }
 
     private synchronized void learnReaders(List<String> named) {

@@ -34,6 +34,8 @@ final class ReadLoop {
     private static final int MAX_COPIES = 3;
 
     private static final int MAX_THROTTLES = 16;
+    private static final int MAX_WAITING_AT_HOME = 3;
+
     private static final long MAX_WATCH_NANOS = SECONDS.toNanos(1);
 
     private final Nodes nodes;
@@ -131,7 +133,10 @@ final class ReadLoop {
             gathering.cancel(false);
             gathering = null;
         }
-        String node = choose(gathered.size());
+        String chosen = choose(gathered.size());
+        String home =
+                gathered.size() == 1 ? nodes.homeOf(gathered.getFirst().query.sql()) : null;
+        String node = home != null && waitingAt.getOrDefault(home, 0) < MAX_WAITING_AT_HOME ? home : chosen;
         gathered.forEach(read -> read.attemptOn(node));
         gathered.clear();
     }

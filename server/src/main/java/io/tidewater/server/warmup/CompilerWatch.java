@@ -16,16 +16,16 @@ public final class CompilerWatch {
     private static final long PERIOD_MILLIS = 250;
 
     private long lookedMillis = Threads.nowMillis();
-    /** A bit for each of the last 16 looks, set if they were idle. */
+    /** A bit for each of the last 32 looks, set if they were idle. */
     private int idleLooks;
 
-    /** Whether they have lately been idle for half of the time. They never stop altogether. Once true, it stays so. */
+    /** Whether they have lately been idle for three quarters of the time. They never stop altogether. Once true, it stays so. */
     public boolean hasSettled() {
-        boolean settled = Integer.bitCount(idleLooks) >= 8;
+        boolean settled = Integer.bitCount(idleLooks) >= 24;
         if (!settled && Threads.nowMillis() - lookedMillis >= PERIOD_MILLIS) {
             long methods = waitingMethods();
             LOG.debug("{} methods are being compiled or wait for it", methods);
-            idleLooks = ((idleLooks << 1) & 0xFFFF) | (methods == 0 ? 1 : 0);
+            idleLooks = (idleLooks << 1) | (methods == 0 ? 1 : 0);
             lookedMillis = Threads.nowMillis();
         }
         return settled;

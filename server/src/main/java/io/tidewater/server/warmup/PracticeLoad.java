@@ -48,6 +48,11 @@ public final class PracticeLoad implements AutoCloseable {
     private static final int KEYS = 100_000;
     private static final int SITES = 100;
 
+    /** Some batches of more rows have old times, which views and seals treat by other code. */
+    private static final int BACKFILL_ROWS = 1_000;
+
+    private static final int BACKFILL_HOURS = 100;
+
     /** Five minutes of these do not fit a mirror, and a few seconds do, so lookups take both paths. */
     private static final int ROWS_PER_SECOND = 20_000;
 
@@ -139,10 +144,13 @@ public final class PracticeLoad implements AutoCloseable {
         BatchBuilder batch = table.newBatch();
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         boolean orderly = random.nextBoolean();
+        boolean backfill = rows > BACKFILL_ROWS;
         int site = random.nextInt(SITES);
         for (int row = 0; row < rows; row++) {
             batch.column(0).addLong(orderly ? serial % KEYS : random.nextInt(KEYS));
-            batch.column(1).addLong(orderly ? nowMicros : nowMicros - random.nextInt(2_000_000));
+            long lateMicros =
+                    backfill ? TimeUnit.HOURS.toMicros(random.nextInt(BACKFILL_HOURS)) : random.nextInt(2_000_000);
+            batch.column(1).addLong(orderly ? nowMicros : nowMicros - lateMicros);
             batch.column(2).addInt(orderly ? site : random.nextInt(SITES));
             batch.column(3).add(orderly || random.nextInt(100) > 0 ? random.nextLong(2_000) : null);
             batch.column(4).addLong(serial++);
