@@ -38,6 +38,7 @@ Views and small tables stay hashed, so the state does not grow with the tables. 
 | The new owners load ahead, report, and then the controller switches | Reasoned. They need the subjects and their start times, which only reads bring |
 | **Reads go to the new owners first, and to the former ones when those miss** | Built. The misses start the loads, and need no further message |
 
+On 13 nodes in one process, a growing table went from one shard to two and then eight under 70 checked lookups a second. Each step took one scan, no read left the mirrors, and the slowest took 76 ms.
 A single owner's move needs nothing of the kind, since its twin serves.
 
 ## What went wrong
