@@ -38,7 +38,7 @@ No answer was wrong in any run.
 | The mirrors' threads, cores | 0.93 | 0.99 |
 
 **It saved no CPU at this size.** The grid's calls already shared packets, and at 125 reads a second few rounds meet in one tick. Each leader now gets at most 200 calls a second from a hub, but it gets nearly one for each read up to that.
-The gain should be in what this run lacks: dozens of shards, and their rounds that only keep up. That is reasoned and simulated, and was not measured. A tick of 10 ms would save a third of the burst's pulls, for 5 ms at p99.
+The gain should be in what this run lacks: dozens of shards, and their rounds that only keep up. On 300 machines, with 80 mirrors and 60 leaders, 170 reads a second made 334 rounds, 1,920 calls to hubs and 7,900 to replicas. That is 58 for a read, where the grid would have made 236. A tick of 10 ms would save a third of the burst's pulls, for 5 ms at p99.
 In a profile of the thread, no part stood out: the leader's extraction was 22%, sending 13%, and the hub's own logic about 10%.
 
 **Peak lookups,** by `bench-reads native --warmup 23 --seconds 7` on an idle 32-core machine, three runs in turn. The second build is "Take hubs from the controller's state, and tell what each mirror needs". Neither cluster was saturated.
@@ -53,10 +53,21 @@ In a profile of the thread, no part stood out: the leader's extraction was 22%, 
 | Calls for each round | 12.4, 13.3, 14.5 | 8.7, 8.0, 8.1 |
 
 So the first version was **worse**. I saw two likely causes. A node's own question went through a timer of no length, which costs a turn of a busy loop. And a hub's tick was 0.5 ms for each leader, so on 12 nodes 2 ms where the grid's was 5.
-"Pull at once for a node's own mirror, and every 5 ms for others" changes both. It has not been timed.
+"Pull at once for a node's own mirror, and every 5 ms for others" changes both. It was timed only on three nodes of the busy machine, in turn with the grid: 130, 86 and 84 thousand a second, against 105, 97 and 86. That shows no difference, and cannot rule out one of 5%.
 
 **Pauses.** Each of 8 nodes was paused for 400 ms in turn, under the same dashboard, in one run of each build on the busy machine. Lookups had a p50, p99 and p99.9 of 2.5, 18 and 110 ms with the grid, and 4.2, 21 and 48 ms after.
 Acknowledgments, which no hub touches, had a median of 1.7 and 2.4 ms in those runs, so the medians say little.
+
+**Vouching twice.** In that large run a view's read still had a p99 of 60 to 120 ms, and hubs asked followers 140 times a second, so about half of all ticks had a late leader. A follower takes about 30 ms, and had one request at a time.
+A question that came meanwhile waited for that and then for its own, which the grid's mirrors never did. In the simulation, with a leader that takes 35, 60 or 2,000 ms:
+
+| Followers get | Longest round, ms |
+|---|---|
+| One shared request at a time | 76, 89, 78 |
+| Further requests with parts for single questions, beside the shared one | 74, 79, 106. The late leader's old answer moved the first question off its follower's positions |
+| **A part for each question, always,** and a leader counts as late by half of a question's age too | Under 60 in each |
+
+So a late leader's followers do work that grows with the questions. This was not timed on real machines.
 
 `HubSimulation` caught each of twelve planted bugs with its first seed. It also found one of mine: a hub led a question through its buffer into rows that a recovery had lost, and then passed the leader's refusal on to a mirror that never had them.
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feed {
     private static final int FEW_LEADERS = 3;
+    private static final int MAX_OVERLAP = 6;
     private static final BitSet NO_PROOFS = new BitSet();
 
     /** The mirrors that share a feed: those of one subject's shards. */
@@ -47,8 +48,11 @@ final class Feed {
     /** @param only the one question that the part is for, or null if it is for the buffer and all */
     record Item(Part part, @Nullable HeldQuestion only) {}
 
-    /** @param lastQuestion the number of the last question that had come when this was made */
-    record Request(Feed feed, Source source, long lastQuestion, List<Item> items) {}
+    /**
+     * @param lastQuestion the number of the last question that had come when this was made
+     * @param overlaps whether it was made while its source had another
+     */
+    record Request(Feed feed, Source source, long lastQuestion, List<Item> items, boolean overlaps) {}
 
     final Key key;
 
@@ -56,12 +60,13 @@ final class Feed {
     private final LedSets leaders = new LedSets();
     private final List<HeldQuestion> held = new ArrayList<>();
 
-    /** A source has one request at a time, which bounds what waits for a frozen node. */
+    /** A source has one request at a time, beside a few that overlap, which bounds what waits for a frozen node. */
     private final Map<Source, Long> askedAtNanos = new HashMap<>();
 
     /** Those that have left a partition unproved, and so wait for the next tick or poll. */
     private final Set<Source> resting = new HashSet<>();
 
+    private final Map<Source, Integer> overlaps = new HashMap<>();
     private long lastQuestion;
     private long lastAdmitted;
     private long questionNanos;
@@ -156,9 +161,16 @@ final class Feed {
 
     /** Takes a result for each of a request's items. */
     void take(Request request, List<Result> results, long nowNanos) {
-        askedAtNanos.remove(request.source());
+        if (request.overlaps()) {
+            overlaps.merge(request.source(), -1, Integer::sum);
+        } else {
+            askedAtNanos.remove(request.source());
+        }
         for (int index = 0; index < results.size(); index++) {
             Item item = request.items().get(index);
+            if (item.only() != null) {
+                item.only().followers.remove(request.source());
+            }
             Answer answer = results.get(index).answer();
             Problem problem = results.get(index).problem();
             if (answer != null) {
@@ -193,7 +205,7 @@ final class Feed {
         buffer.append(span, from, answer, nowNanos);
         BitSet partitions = span.toSet();
         for (HeldQuestion one : held) {
-            if (one.shares && one.awaitedOf(partitions) != null) {
+            if (one.shares && !one.apart.intersects(partitions) && one.awaitedOf(partitions) != null) {
                 BitSet proved = one.number <= request.lastQuestion() ? answer.proved() : NO_PROOFS;
                 one.offer(
                         span,
@@ -216,8 +228,15 @@ final class Feed {
         }
     }
 
+    /** A question may wait for two requests in turn, so half of its time counts. */
     private long waitedNanos(Led led, long nowNanos) {
-        return nowNanos - askedAtNanos.getOrDefault(new Source(led.leader(), led.leader()), nowNanos);
+        long waitedNanos = nowNanos - askedAtNanos.getOrDefault(new Source(led.leader(), led.leader()), nowNanos);
+        for (HeldQuestion one : held) {
+            if (one.cursor.open.intersects(led.partitions())) {
+                return Math.max(waitedNanos, (nowNanos - one.cameNanos) / 2);
+            }
+        }
+        return waitedNanos;
     }
 
     /** A partition's followers take turns, in case one is the node that is late. */
@@ -238,16 +257,25 @@ final class Feed {
     }
 
     private void request(Source source, BitSet partitions, long nowNanos, List<Request> requests) {
-        if (resting.contains(source) || askedAtNanos.containsKey(source)) {
+        // A follower takes about 30 ms to vouch. A question that waited for the last request's end would pay that
+        // twice.
+        boolean isOverlap = askedAtNanos.containsKey(source);
+        if (resting.contains(source)
+                || (isOverlap && (source.isLeader() || overlaps.getOrDefault(source, 0) >= MAX_OVERLAP))) {
             return;
         }
         List<Item> items = new ArrayList<>();
         BitSet forAll = new BitSet();
         for (HeldQuestion one : held) {
-            BitSet awaited = one.number <= lastAdmitted ? one.awaitedOf(partitions) : null;
+            BitSet awaited =
+                    one.number <= lastAdmitted && !one.followers.contains(source) ? one.awaitedOf(partitions) : null;
             if (awaited != null) {
                 items.add(new Item(new Part(one.question.pull(), Span.of(awaited, one.cursor.positions), 1), one));
-                if (one.shares) {
+                if (!source.isLeader()) {
+                    one.apart.or(awaited);
+                    one.followers.add(source);
+                }
+                if (one.shares && !isOverlap) {
                     buffer.startAt(awaited, one.cursor.positions, nowNanos);
                     forAll.or(awaited);
                 }
@@ -257,13 +285,17 @@ final class Feed {
             Span next = buffer.next(forAll);
             items.removeIf(item -> item.only() != null
                     && item.only().shares
+                    && !item.only().apart.intersects(forAll)
                     && Arrays.equals(item.part().span().after(), next.after()));
             Pull pull = new Pull(key.whole(), key.incarnation(), Math.min(since, sinceBefore));
             items.addFirst(new Item(new Part(pull, next, key.shardCount()), null));
         }
         if (!items.isEmpty()) {
-            askedAtNanos.put(source, nowNanos);
-            requests.add(new Request(this, source, lastQuestion, items));
+            askedAtNanos.putIfAbsent(source, nowNanos);
+            if (isOverlap) {
+                overlaps.merge(source, 1, Integer::sum);
+            }
+            requests.add(new Request(this, source, lastQuestion, items, isOverlap));
         }
     }
 }

@@ -33,6 +33,12 @@ final class HeldQuestion {
     final Cursor cursor;
     final BitSet partitions;
 
+    /** Partitions for which it has asked a follower by itself. A shared pull would move it off the positions of that request. */
+    final BitSet apart = new BitSet();
+
+    /** The followers that have such a request now. */
+    final List<Feed.Source> followers = new ArrayList<>();
+
     /** A feed numbers its questions as they come. */
     long number;
 

@@ -40,6 +40,11 @@ final class HubSimulation {
     /** Nodes that answer nothing, and links written as "from to" that carry nothing. */
     final Set<String> frozen = new HashSet<>();
 
+    /** How long a follower takes to vouch, and the leader "a" to answer. */
+    int vouchMillis;
+
+    int slowLeaderMillis;
+
     int provedRounds;
     int pulls;
     int ownParts;
@@ -129,6 +134,13 @@ final class HubSimulation {
         }
     }
 
+    private int delayMillis(Feed.Source source) {
+        if (source.isLeader()) {
+            return source.node().equals("a") ? slowLeaderMillis : 0;
+        }
+        return vouchMillis;
+    }
+
     private static void require(boolean holds, String rule) {
         if (!holds) {
             throw new AssertionError(rule);
@@ -193,7 +205,7 @@ final class HubSimulation {
                 call(
                         name,
                         request.source().node(),
-                        () -> hear.accept(table.answer(request)),
+                        () -> after(MILLI * delayMillis(request.source()), () -> hear.accept(table.answer(request))),
                         () -> hear.accept(Collections.nCopies(request.items().size(), LOST)));
             }
         }

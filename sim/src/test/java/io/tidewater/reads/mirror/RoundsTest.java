@@ -40,6 +40,15 @@ class RoundsTest {
         assertThat(simulation.longestRoundMillis).isLessThan(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {35, 60, 2_000})
+    void noRoundWaitsForFollowersToVouchTwice(int leaderMillis) {
+        HubSimulation simulation = new HubSimulation(1, 6, false).run(500);
+        simulation.vouchMillis = 30;
+        simulation.slowLeaderMillis = leaderMillis;
+        assertThat(simulation.run(3_000).longestRoundMillis).isLessThan(60);
+    }
+
     @Test
     void aMirrorThatReachesNoHubPullsForItself() {
         HubSimulation simulation = new HubSimulation(1, 1, false);
