@@ -58,6 +58,9 @@ Two things were wrong. All three committers were readers, since both are taken i
 The run did not record what changed. The likely cause is the few machines whose hosts took their CPU: such a node gave away a sixth of its leaderships in each second, and got them back from one a second up. A simulated node that is saturated for 10 s in every 30, for two minutes, caused 64 rounds of moves.
 With steps of a third of its share, and a minute before any goes back, it causes at most six. Small clusters keep the fine steps, since one node there is a third of the capacity.
 
+No read failed through a lost zone and its return, and one mirror needed a scan. But the returning nodes got warm one by one over 50 s, with up to seven changes a second. In the simulation, ten such log nodes caused 27 rounds of moves. Leaderships now go home
+only every 4 s, which makes that at most 11, and nobody prepares for mirrors that it will not get. With 10 s, four tests took the rest for the end of balancing.
+
 Replacing such a node by a spare one was the other option. It takes as many rounds, copies replicas too, and the hosts' trouble passed within a minute.
 
 ## The controller with 1,000 members

@@ -93,6 +93,7 @@ public final class Controller {
     private long tickedAtMillis = Contact.NEVER;
     private long plannedAtMillis = Contact.NEVER;
     private long balancedAtMillis;
+    private long restUntilMillis = Contact.NEVER;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
@@ -407,16 +408,15 @@ public final class Controller {
         planner.maintainRing(autoscaler, nowMillis);
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;
+            restUntilMillis = nowMillis;
             autoscaler.noteReplicasMoving(nowMillis);
         }
         boolean isRound = nowMillis - balancedAtMillis >= BALANCE_MILLIS;
         planner.assignReads(readRoles, isRound, nowMillis);
         if (isRound) {
             balancedAtMillis = nowMillis;
-            Planner.Spread spread = unbalanced ? planner.balance() : Planner.Spread.EVEN;
-            unbalanced = spread != Planner.Spread.EVEN;
-            if (spread == Planner.Spread.REPLICAS_AWAY) {
-                autoscaler.noteReplicasMoving(nowMillis);
+            if (unbalanced && nowMillis >= restUntilMillis) {
+                balance(planner);
             }
             if (!unbalanced) {
                 planner.balanceLoad(roster.loads());
@@ -427,6 +427,14 @@ public final class Controller {
         Stream.concat(planner.awaitedForZones().stream(), cut.stream())
                 .forEach(member -> draft.members().put(member.id(), Members.with(member, member.state(), false)));
         return awaited;
+    }
+
+    private void balance(Planner planner) {
+        switch (planner.balance()) {
+            case EVEN -> unbalanced = false;
+            case LEADERS_AWAY -> restUntilMillis = nowMillis + planner.restMillis();
+            case REPLICAS_AWAY -> autoscaler.noteReplicasMoving(nowMillis);
+        }
     }
 
     private boolean canPlace(ClusterRecord record) {

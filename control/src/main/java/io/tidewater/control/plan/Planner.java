@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 public final class Planner {
     public static final int REPLICAS = Ring.REPLICAS;
 
+    private static final long SPARING_REST_MILLIS = 4_000;
+
     public enum Spread {
         EVEN,
         LEADERS_AWAY,
@@ -78,7 +80,7 @@ public final class Planner {
 
     /** Relieves the members that are cold or slow, and brings back by steps those that are neither. */
     public void assignDuties() {
-        new Rota(draft.members(), nodes.health()).run();
+        new Rota(draft.members(), nodes.health(), draft.reads().readers().isEmpty()).run();
     }
 
     /** Replaces the leaders and committers that cannot go on. It returns whether some are left to try again. */
@@ -104,6 +106,11 @@ public final class Planner {
     /** Takes one bounded round of steps toward the even placement. It returns how far that was. */
     public Spread balance() {
         return draft.ring().isEmpty() ? Spread.EVEN : new Balancer(draft, nodes).run();
+    }
+
+    /** How long to gather the leaderships that may go home, so that they share one pause. */
+    public long restMillis() {
+        return nodes.movesSparingly() ? SPARING_REST_MILLIS : 0;
     }
 
     /** Moves some leaderships from nodes that stay saturated to followers that have CPU to spare. */

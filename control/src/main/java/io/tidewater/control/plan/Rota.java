@@ -23,8 +23,11 @@ final class Rota {
 
     private final Map<String, Member> members;
     private final Health health;
+    private final boolean allRead;
 
-    Rota(Map<String, Member> members, Health health) {
+    /** Unless {@code allRead}, going on duty brings no mirrors, so nobody prepares. */
+    Rota(Map<String, Member> members, Health health, boolean allRead) {
+        this.allRead = allRead;
         this.members = members;
         this.health = health;
     }
@@ -41,7 +44,7 @@ final class Rota {
             if (member.duty() != Member.Duty.STANDBY || member.state() != Member.State.UP) {
                 continue;
             }
-            if (!Collections.disjoint(member.roles(), needed)) {
+            if (!Collections.disjoint(member.roles(), needed) || !(allRead || member.cold())) {
                 members.put(member.id(), member.with(member.cold(), Member.Duty.ON));
             } else if (!member.cold() && turns-- > 0) {
                 members.put(member.id(), member.with(false, Member.Duty.PREPARING));

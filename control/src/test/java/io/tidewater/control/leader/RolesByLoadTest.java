@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -249,17 +250,32 @@ class RolesByLoadTest {
     void aLogNodeWhoseHostKeepsTakingItsCpuPausesPartitionsOnlyAFewTimes() {
         start(36);
         Simulation.Node node = cluster.nodes.get(ring().getFirst());
-        int rounds = 0;
-
-        for (int second = 0; second < 240; second++) {
-            node.link.setCpuPercent(second < 120 && second % 30 < 10 ? 100 : 60);
-            int epochs = cluster.assignments().mapToInt(Assignment::epoch).sum();
-            cluster.run(1_000);
-            rounds += cluster.assignments().mapToInt(Assignment::epoch).sum() > epochs ? 1 : 0;
-        }
+        int rounds = roundsOfMoves(240, second -> node.link.setCpuPercent(second < 120 && second % 30 < 10 ? 100 : 60));
 
         assertThat(rounds).isBetween(2, 6);
         Placements.assertEven(cluster, 12);
+    }
+
+    @Test
+    void logNodesThatGetWarmOneAfterAnotherShareTheirRoundsOfMoves() {
+        start(150);
+        List<String> zone = ring().stream()
+                .filter(id -> cluster.nodes.get(id).member.zone().equals("z1"))
+                .toList();
+        zone.forEach(cluster::kill);
+        cluster.run(2_000);
+        zone.forEach(id -> cluster.start(id, "z1", true));
+        cluster.settle();
+
+        int rounds = roundsOfMoves(
+                80,
+                second -> cluster.nodes
+                        .get(zone.get(Math.min(second / 3, zone.size() - 1)))
+                        .link
+                        .setCold(false));
+
+        assertThat(rounds).isLessThanOrEqualTo(11);
+        Placements.assertEven(cluster, 30);
     }
 
     @Test
@@ -272,6 +288,17 @@ class RolesByLoadTest {
         read(40, 4_000, 100);
 
         assertThat(reads()).isEqualTo(before);
+    }
+
+    private int roundsOfMoves(int seconds, IntConsumer beforeEachSecond) {
+        int rounds = 0;
+        for (int second = 0; second < seconds; second++) {
+            beforeEachSecond.accept(second);
+            int epochs = cluster.assignments().mapToInt(Assignment::epoch).sum();
+            cluster.run(1_000);
+            rounds += cluster.assignments().mapToInt(Assignment::epoch).sum() > epochs ? 1 : 0;
+        }
+        return rounds;
     }
 
     private void assertEachShardKeptAnOwner(ReadPlacement before) {
