@@ -4,30 +4,48 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
-/** Which node serves and merges a saved piece. Any node can, so nodes that disagree only waste some work. */
-public record Owners(Set<String> running, Set<String> serving, String self) {
+/**
+ * Which node serves and merges a saved piece. Any node can, so nodes that disagree only waste some work.
+ *
+ * @param running without those that have failed this read
+ * @param heirs the query nodes on duty, which are those that hold second copies
+ */
+public record Owners(Set<String> running, Set<String> onDuty, Set<String> heirs, String self) {
     public static Owners of(ClusterState state, Set<String> failed, String self) {
         Set<String> running = HashSet.newHashSet(state.members().size());
         Set<String> onDuty = HashSet.newHashSet(state.members().size());
+        Set<String> heirs = HashSet.newHashSet(state.members().size());
         for (Member member : state.members().values()) {
-            if (member.state().isRunning() && !failed.contains(member.id())) {
+            if (member.state().isRunning()) {
                 running.add(member.id());
                 if (member.duty() == Member.Duty.ON) {
                     onDuty.add(member.id());
+                    if (member.roles().contains(Member.Role.QUERY)) {
+                        heirs.add(member.id());
+                    }
                 }
             }
         }
-        // A node that is cold or slow is the second choice. It may have the only copy outside the store.
-        return new Owners(running, failed.isEmpty() && !onDuty.isEmpty() ? onDuty : running, self);
+        running.removeAll(failed);
+        return new Owners(running, onDuty, heirs.isEmpty() ? onDuty : heirs, self);
     }
 
-    /** Its writer has it cached. The pieces of a writer that is down are spread by rendezvous hashing. */
+    /** Its writer has it cached. The pieces of a writer that is down, cold or slow are spread by rendezvous hashing. */
     public String of(Manifest.Entry piece) {
-        if (serving.contains(piece.writer())) {
+        boolean writerRuns = running.contains(piece.writer());
+        if (writerRuns && onDuty.contains(piece.writer())) {
             return piece.writer();
         }
-        return Rendezvous.first(serving, piece.key()).orElse(self);
+        // A cold or slow writer is the second choice. It may have the only copy outside the store.
+        return Rendezvous.first(heirs, piece.key())
+                .filter(running::contains)
+                .or(() -> Optional.of(piece.writer()).filter(_ -> writerRuns))
+                .or(() -> Rendezvous.first(
+                        heirs.stream().filter(running::contains).toList(), piece.key()))
+                .or(() -> Rendezvous.first(running, piece.key()))
+                .orElse(self);
     }
 }
