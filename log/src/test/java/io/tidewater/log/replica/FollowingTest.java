@@ -35,6 +35,16 @@ class FollowingTest {
     }
 
     @Test
+    void recordsThatWereCommittedLazilyAreInEverySnapshotAndProducer() {
+        leader.write(3);
+        leader.replica.commitLazily(leader.replica.lastNumber() - 1);
+        assertThat(leader.replica.copyOfProducer("p").nextSequence()).isEqualTo(2);
+
+        leader.replica.commitLazily(leader.replica.lastNumber());
+        assertThat(leader.replica.snapshot().state().to()).isEqualTo(leader.replica.last());
+    }
+
+    @Test
     void aLongUncommittedTailIsReadBackAndChecked() {
         for (int batch = 0; batch < 1_000; batch++) {
             follower.follow(leader.write(1));

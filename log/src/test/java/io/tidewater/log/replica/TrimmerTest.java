@@ -73,6 +73,29 @@ class TrimmerTest {
         }
     }
 
+    @Test
+    void aNodeThatCannotKeepAllWantedRowsKeepsItsLogShort(@TempDir Path folder) throws InterruptedException {
+        try (FileDisk disk = new FileDisk(folder, done::add)) {
+            Wal wal = new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1));
+            Backlog backlog = newBacklog();
+            Replay.run(wal, backlog, (_, _) -> {});
+            Trimmer trimmer = new Trimmer(wal, backlog, 1 << 30, 4 * SEGMENT_BYTES, SEGMENT_BYTES);
+            trimmer.keepAfter(1, new long[1]);
+            Replica busy = started(0, wal, backlog);
+            long longestBytes = 0;
+            for (int batch = 0; batch < 200; batch++) {
+                append(busy);
+                busy.learnDurable(busy.last());
+                sync(wal);
+                trimmer.step(List.of(busy));
+                longestBytes = Math.max(longestBytes, wal.sizeBytes());
+            }
+
+            assertThat(longestBytes).isGreaterThan(3 * trimmer.allowanceBytes());
+            assertThat(wal.sizeBytes()).isLessThan(2 * trimmer.allowanceBytes());
+        }
+    }
+
     /** Its durable mark rises, and its newest records are replaced, between the steps of its moves. */
     @Test
     void aRestartFindsEveryRecordOfAPartitionThatChangedWhileItWasMoved(@TempDir Path folder)
