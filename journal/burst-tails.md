@@ -128,3 +128,11 @@ All variants had 3.3 to 4.9 GB of dirty pages at their peak, about what the thre
 - Have the cache start writing each file out as it is made, or keep files that a merge will soon replace out of it.
 - Bisect on the disk's time for a write, in runs of three minutes.
 - Count the requests by size and writer. In stalls up to 30 of the store's threads were syncing at once, and a merge uploads all its days together.
+
+## A shorter ring of files
+
+In five bursts of a minute, with `--counters log_sync_seconds`, 81 to 241 syncs took over 100 ms, and write-to-answer p99 was 810 to 1,849 ms. No pause of the collector was over 37 ms.
+In the stretches of 5 s without a stall, that p99 was 48 to 102 ms. The virtual disk slows down once more than about 13 GB of distinct blocks are written in 30 s, which looks like a host's write cache.
+
+So a node that cannot keep all the rows that views want now keeps none of them for a while, and it moves a quiet partition's records one allowance sooner.
+The one burst after that had 4 such syncs, and a p99 of 156 ms, which still misses the limit. It ran on another machine and had other changes too, so the ring's own gain is not known.

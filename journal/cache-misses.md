@@ -29,11 +29,25 @@ In the burst, copies and checksums of the rows' bytes are another 43% of the log
 | Prefetch the indexes and records that a query or seal pins | Not timed by itself. Pinning was 3% of `halyard` |
 | [Longer rounds, and socket loops in step with them](log-rounds.md#in-step) | See there |
 
+Then `bench/measure halyard:15 --warmup 30 --set node.real_time=false` ran on an idle 32-core machine with a calm host, once for each build. Every limit held, and no answer was wrong.
+
+| | Before | All but the rounds | With the rounds | And less inlining |
+|---|---|---|---|---|
+| Socket threads, cores | 1.43 | 1.39 | 1.35 | 1.31 |
+| Log and sync threads | 1.26 | 1.27 | 1.06 | 1.08 |
+| C2 | 0.75 | 0.58 | 0.67 | 0.45 |
+| Thousand rows for each CPU-second | 229 | 244 | 245 | 271 |
+| Ack p50 and p99, ms | 6.7, 19 | 6.6, 15 | 10.1, 20 | 10.0, 21 |
+| Write-to-answer p50 and p99 | 14, 39 | 14, 28 | 18, 31 | 18, 32 |
+
+**Only the rounds show in the threads that were changed.** The total's first step is mostly the compiler's noise. So all prefetching was removed again, and the build without it was not timed.
+It is in "Prefetch a round's partitions and producers together" and "Prefetch the records that a query or seal pins". The single pass, the lazy ledger and the direct answers stay, on the busy machine's evidence alone.
+
 **A trap in applying lazily.** Reading a producer first applies what is committed. If that also shelved, it could drop the writer that the sequencer holds, and a later write would miss an uncommitted batch. So only a commit shelves.
 
 **Wrong guesses.**
 
-- That prefetching would remove most of the Java time. Only about four loads seem to overlap, not sixteen, and each round's megabytes push the objects out again before the commit.
+- That prefetching would remove most of the Java time. Perhaps few of the loads overlap, since each partition is a chain of five. Fewer objects for a partition were not tried.
 - That `Partitions.find` was hot, with a tenth of the log's samples. The same samples later went to `HashMap.getNode`: the profiler seems to charge an inlined method for its neighbours' loads.
 - That the log's thread could poll the producers. In the burst it has 0.6 cores on each node, and the sockets 0.55, so the connections would have to leave it just when it matters.
 
@@ -41,3 +55,5 @@ In the burst, copies and checksums of the rows' bytes are another 43% of the log
 
 It is in no loop. In two minutes a node compiled 5,000 methods with C2, and threw away 414. The queue is simply long, and a local cluster does not [warm up](cold-nodes.md).
 
+Less inlining (`-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150`) saved 53 of 297 CPU-seconds in the first 30 s of the run above, and no other thread was clearly slower.
+It was not adopted: [a longer run](cpu-floor.md) found no gain, and warm lookups and scans were not timed with it.

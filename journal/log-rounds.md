@@ -32,3 +32,18 @@ We expected the work on each record to vanish beside the rounds. The log threads
 the profile is flat: a quarter is system calls, and most of the rest looks like cache misses on objects that are touched once in 40 ms. Followers now
 apply 16 records to their producer state at a time, which cut that step from 12% of the thread to 5%. Keeping a partition's hot fields in flat arrays is
 the next thing to try.
+
+## In step
+
+`halyard`'s producers write every 100 to 250 ms, so they hardly notice a round of 8 ms. A node now takes that when 10,000 writes a second come from senders with gaps of 120 ms or more.
+Its socket loops rest until just before the next round, and wake again for the answers. [Together](cache-misses.md) that halved the syncs, and saved 0.25 of the 2.66 cores of sockets and log, in one run each.
+It costs 3.5 ms of the median ack. We had reckoned that polling in step would hide that, and do not know why it did not. The two were not timed apart.
+
+| Single runs on an idle 32-core machine, barely warm, without reads | |
+|---|---|
+| `small`: CPU-seconds for a million rows, and ack p99 | 2.45, and 11.9 ms |
+| `large` | 1.50, and 9.8 ms |
+
+**Shorter rounds lost.** With 1,000 closed-loop producers of three rows, an ack takes about two rounds. So "Fit a round's length to how often senders write" ended such rounds after 96 writes.
+The peak was 350,000 rows a second with it and 355,000 before, so the rule was removed. Why that peak was [below 0.4.0's](row-path-redesigns.md) is still not known.
+In one pair on a busy machine it was 7% lower, at the same CPU for a row and with less of it in the log's threads.

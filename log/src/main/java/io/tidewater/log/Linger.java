@@ -29,9 +29,6 @@ final class Linger {
     /** Senders who write this seldom hardly notice a round of twice the length, so many of them get one. */
     private static final long SELDOM_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
-    /** Senders who write in nearly every round probably await each answer. Their rounds end with so many writes. */
-    private static final int ENOUGH_WRITES = 96;
-
     private final long minNanos;
     private final long maxNanos;
     private final BitSet inRound = new BitSet();
@@ -39,7 +36,6 @@ final class Linger {
 
     private int writesThisTick;
     private long recentWrites;
-    private long longestNanos = Long.MAX_VALUE;
     private boolean largeCluster;
     private boolean crowded;
     private long countedNanos;
@@ -73,9 +69,7 @@ final class Linger {
         }
         int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
         writesThisTick = 0;
-        long nanos = crowded
-                ? 2 * maxNanos
-                : Math.min(longestNanos, maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
+        long nanos = crowded ? 2 * maxNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
         return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
     }
 
@@ -85,7 +79,6 @@ final class Linger {
         long senderGapNanos = senders * writeGapNanos;
         crowded = (largeCluster && senders >= CROWD_SENDERS)
                 || (senderGapNanos >= SELDOM_NANOS && writeGapNanos <= TICK_NANOS / MANY_WRITES_PER_TICK);
-        longestNanos = Math.max(senderGapNanos / 3, ENOUGH_WRITES * writeGapNanos);
         recent.clear();
         recentWrites = 0;
     }

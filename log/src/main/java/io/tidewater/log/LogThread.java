@@ -1,14 +1,9 @@
 package io.tidewater.log;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tidewater.core.Prefetch;
-import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.wire.Rounds;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -47,12 +42,7 @@ final class LogThread implements Executor {
     private static final int TASK_BYTES = 256;
 
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
-    private record Task(
-            Runnable work,
-            Runnable reject,
-            long bytes,
-            int senderHash,
-            @Nullable WriteRequest write) {}
+    private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
 
     private final EventExecutor loop;
 
@@ -145,14 +135,14 @@ final class LogThread implements Executor {
     }
 
     void submit(Runnable work, Runnable reject, long bytes) {
-        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0, null));
+        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0));
         wake();
     }
 
     /** One thread's writes keep their order. */
-    void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash, @Nullable WriteRequest write) {
+    void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash) {
         // While small writes linger a round is never far off, so only a full turn is worth one of its own.
-        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash, write)) >= TURN_BYTES) {
+        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash)) >= TURN_BYTES) {
             urgentWrite = true;
         }
         if (urgentWrite || lingerNanos == 0) {
@@ -215,14 +205,14 @@ final class LogThread implements Executor {
     }
 
     private void work(LogNode node, long now) {
-        runSome(node, events, _ -> {});
+        runSome(events, _ -> {});
         // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their fsyncs.
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
             rounds = new Rounds(now + lingerNanos, lingerNanos);
             long waitingBytes = queuedBytes.get();
-            runSome(node, writes, linger::noteWrite);
+            runSome(writes, linger::noteWrite);
             linger.endRound();
             if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
                 urgentWrite = true;
@@ -256,28 +246,9 @@ final class LogThread implements Executor {
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }
 
-    private static void prefetch(LogNode node, Queue<Task> queue) {
-        List<WriteRequest> requests = new ArrayList<>();
-        Iterator<Task> tasks = queue.iterator();
-        for (int count = 0; count < Prefetch.GROUP && tasks.hasNext(); count++) {
-            WriteRequest write = tasks.next().write();
-            if (write != null) {
-                requests.add(write);
-            }
-        }
-        node.prefetch(requests);
-    }
-
-    private void runSome(LogNode node, Queue<Task> queue, IntConsumer senders) {
+    private void runSome(Queue<Task> queue, IntConsumer senders) {
         long bytes = 0;
-        for (int count = 0; bytes < TURN_BYTES && !queue.isEmpty(); count++) {
-            if (count % Prefetch.GROUP == 0) {
-                prefetch(node, queue);
-            }
-            Task task = queue.poll();
-            if (task == null) {
-                break;
-            }
+        for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ) {
             senders.accept(task.senderHash());
             bytes += task.bytes();
             try {

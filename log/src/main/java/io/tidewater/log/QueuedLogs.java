@@ -79,8 +79,7 @@ final class QueuedLogs implements PartitionLogs {
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes,
-                request.producer().hashCode() + request.partition(),
-                request);
+                request.producer().hashCode() + request.partition());
         return call.answer();
     }
 
@@ -111,8 +110,7 @@ final class QueuedLogs implements PartitionLogs {
                 () -> question.accept(request, call),
                 () -> call.refuse(stopped()),
                 0,
-                request.producer().hashCode(),
-                null);
+                request.producer().hashCode());
         return call.answer();
     }
 

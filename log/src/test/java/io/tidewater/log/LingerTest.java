@@ -12,7 +12,6 @@ class LingerTest {
         "3, 330, 250, 4",
         "3, 3000, 300, 8",
         "3, 3000, 120, 2",
-        "3, 300, 960, 2",
         "300, 150, 14, 8",
         "300, 4, 14, 0"
     })
@@ -28,6 +27,6 @@ class LingerTest {
             }
             nanos = linger.tick(tick * 20_000_000L);
         }
-        assertThat(nanos).isBetween(millis * 1_000_000, millis * 1_100_000);
+        assertThat(nanos).isEqualTo(millis * 1_000_000);
     }
 }

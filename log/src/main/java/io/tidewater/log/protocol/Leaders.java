@@ -1,11 +1,9 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
-import io.tidewater.core.Prefetch;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -150,28 +148,11 @@ final class Leaders {
         return second;
     }
 
-    private void prefetchBusy(int count) {
-        long sum = 0;
-        Iterator<Leadership> next = busy.iterator();
-        Leadership[] group = new Leadership[count];
-        for (int at = 0; at < count; at++) {
-            group[at] = next.next();
-            sum += group[at].partition.replica.committedNumber();
-        }
-        for (Leadership leadership : group) {
-            sum += leadership.prefetch();
-        }
-        Prefetch.keep(sum);
-    }
-
     private void advanceBusy() {
         long now = local.now();
         unreplicatedBytes = 0;
         awaitedLocation = Long.MAX_VALUE;
-        for (int visited = 0, count = busy.size(); visited < count; visited++) {
-            if (visited % Prefetch.GROUP == 0) {
-                prefetchBusy(Math.min(Prefetch.GROUP, count - visited));
-            }
+        for (int left = busy.size(); left > 0; left--) {
             Leadership leadership = busy.removeFirst();
             if (leadership.isBusy()) {
                 leadership.advance();

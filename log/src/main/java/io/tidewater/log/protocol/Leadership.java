@@ -139,27 +139,6 @@ final class Leadership {
         return awaitsOnlyQuorum ? replica.location(replica.committedNumber() + 1) : Leaders.ANY_SYNC;
     }
 
-    /** What an append or a commit uses. See {@link io.tidewater.core.Prefetch}. */
-    long prefetch() {
-        Waiter<?> oldest = waiters.peek();
-        long sum = replica.prefetch()
-                + uncommitted.unvouchedUntilMillis()
-                + durable.mark().position()
-                + durableWaiters.size()
-                + writers.size()
-                + (lease.isUnvouchedAt(0) && partition.counts() ? 1 : 0)
-                + (oldest == null ? 0 : oldest.answer().getNumberOfDependents());
-        for (int at = 0; at < feeds.size(); at++) {
-            sum += feeds.get(at).noted();
-        }
-        return sum;
-    }
-
-    long prefetchWriter(String name) {
-        Writer writer = writers.get(name);
-        return writer == null ? 0 : writer.producer.prefetch() + writer.usage.prefetch();
-    }
-
     /** The empty name stands for all who write without one. */
     Writer writer(String name) {
         Writer known = writers.get(name);

@@ -4,7 +4,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
-import io.tidewater.core.Prefetch;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
@@ -181,37 +180,6 @@ public final class LogNode {
     public void onDisconnect(String nodeId) {
         leaders.link(nodeId).onDisconnect();
         recoveries.wake();
-    }
-
-    /** Brings into the processor's cache what these writes will use. Each loop is short, so that its loads overlap. */
-    public void prefetch(List<WriteRequest> requests) {
-        long sum = 0;
-        @Nullable Leadership[] led = new Leadership[requests.size()];
-        for (int at = 0; at < led.length; at++) {
-            WriteRequest request = requests.get(at);
-            sum += request.batch().sizeBytes() + request.producer().length();
-        }
-        for (int at = 0; at < led.length; at++) {
-            Partition partition =
-                    partitions.find(requests.get(at).tableId(), requests.get(at).partition());
-            led[at] = partition == null ? null : partition.leadership;
-            sum += partition == null
-                    ? 0
-                    : partition.replica.prefetchHeads() + partition.id().partition();
-        }
-        for (Leadership leadership : led) {
-            sum += leadership == null ? 0 : leadership.prefetch();
-        }
-        for (int at = 0; at < led.length; at++) {
-            Leadership leadership = led[at];
-            sum += leadership == null
-                    ? 0
-                    : leadership.prefetchWriter(requests.get(at).producer());
-        }
-        for (WriteRequest request : requests) {
-            sum += Prefetch.startOf(request.batch().bytes());
-        }
-        Prefetch.keep(sum);
     }
 
     /** {@code checksum} is the batch's, which the caller's thread has time to compute. */

@@ -1,7 +1,5 @@
 package io.tidewater.log.protocol;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.HotReader;
 import io.tidewater.log.replica.Replica;
@@ -24,10 +22,6 @@ final class Partitions {
     private final Local local;
     private final HotReader reader;
     private final Map<Long, Table> tables = new TreeMap<>();
-
-    /** The same, for the look-up that every record makes. */
-    private final LongObjectMap<Table> tablesById = new LongObjectHashMap<>();
-
     private final Map<Replica, Partition> held = new LinkedHashMap<>();
     private final Map<PartitionId, Replica> foundOnDisk = new HashMap<>();
     private final Set<Partition> behind = new HashSet<>();
@@ -77,7 +71,7 @@ final class Partitions {
 
     @Nullable
     Partition find(long tableId, int partition) {
-        Table table = tablesById.get(tableId);
+        Table table = tables.get(tableId);
         return table == null || partition < 0 || partition >= table.partitions.length
                 ? null
                 : table.partitions[partition];
@@ -126,7 +120,6 @@ final class Partitions {
         }
         Table table = known == null ? new Table(id, assignments) : known;
         tables.put(id, table);
-        tablesById.put(id, table);
         table.assignments = assignments;
         for (int number = 0; number < assignments.size(); number++) {
             Assignment assignment = assignments.get(number);
@@ -173,7 +166,6 @@ final class Partitions {
             }
         }
         tables.remove(table.id);
-        tablesById.remove(table.id);
         reader.forget(table.id);
     }
 

@@ -1,7 +1,6 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.Position;
-import io.tidewater.core.Prefetch;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.replica.ShelfCopy;
@@ -13,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The follower's end of the stream from one run of another node, for all the partitions that that node leads. */
 final class Upstream {
@@ -21,9 +19,6 @@ final class Upstream {
 
     /** The answers to one push, held back until the log is synced to {@code walEnd}. */
     private record Unsynced(long walEnd, long from, long through, List<Item> answers) {}
-
-    private record Arrived(
-            LogRecord record, int crc, @Nullable Partition partition) {}
 
     private final Local local;
     private final Partitions partitions;
@@ -93,7 +88,7 @@ final class Upstream {
         List<Item> answers = new ArrayList<>();
         long now = local.now();
         for (Block block : push.blocks()) {
-            if (!follow(block, answers, now)) {
+            if (!block.forEach((record, crc) -> follow(new LogRecord(record), crc, answers, now))) {
                 // An acknowledgment of this push or a later one would stand for the record that was not taken.
                 newSession();
                 return;
@@ -154,31 +149,9 @@ final class Upstream {
                 && unsynced.getFirst().walEnd() <= local.wal().synced();
     }
 
-    private boolean follow(Block block, List<Item> answers, long nowMillis) {
-        List<Arrived> records = new ArrayList<>();
-        if (!block.forEach((bytes, crc) -> {
-            LogRecord record = new LogRecord(bytes);
-            return records.add(new Arrived(record, crc, partitions.find(record.partition())));
-        })) {
-            return false;
-        }
-        long sum = 0;
-        for (Arrived arrived : records) {
-            sum += arrived.partition() == null ? 0 : arrived.partition().replica.prefetchHeads();
-        }
-        Prefetch.keep(sum);
-        for (Arrived arrived : records) {
-            if (!follow(arrived, answers, nowMillis)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** Takes a record of a block, which is always of its leader's own epoch. */
-    private boolean follow(Arrived arrived, List<Item> answers, long nowMillis) {
-        LogRecord record = arrived.record();
-        Partition partition = arrived.partition();
+    private boolean follow(LogRecord record, int crc, List<Item> answers, long nowMillis) {
+        Partition partition = partitions.find(record.partition());
         int epoch = Position.epoch(record.position());
         if (partition == null || !partition.follows(this, epoch)) {
             owesNotice = true;
@@ -190,7 +163,7 @@ final class Upstream {
             return take(new Item(partition.id(), epoch, new Item.Append(record)), answers, nowMillis);
         }
         partition.receivedMillis = nowMillis;
-        if (!replica.follow(record, arrived.crc())) {
+        if (!replica.follow(record, crc)) {
             return false;
         }
         if (replica.isDueToCommit()) {

@@ -17,10 +17,6 @@ final class Usage {
         return bytes;
     }
 
-    long prefetch() {
-        return (long) bytes;
-    }
-
     void add(double addedBytes, double turnover) {
         bytes = Math.max(0, bytes(turnover) + addedBytes);
     }

@@ -2,7 +2,6 @@ package io.tidewater.log.replica;
 
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.Prefetch;
 import io.tidewater.log.replica.PinnedRows.Pinned;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.HotRows;
@@ -56,12 +55,7 @@ public final class HotReader {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         PinnedRows rows = new PinnedRows(wal);
         long leftBytes = maxBytes;
-        List<Wanted> parts = new ArrayList<>();
-        List<Pinned> records = new ArrayList<>();
         for (int range = 0; range < wanted.size() && leftBytes > 0; range++) {
-            if (range % Prefetch.GROUP == 0) {
-                prefetchIndexes(replicas, wanted, range);
-            }
             int partition = wanted.partition(range);
             Replica replica = partition < replicas.length() ? replicas.get(partition) : null;
             if (replica == null) {
@@ -77,33 +71,12 @@ public final class HotReader {
                 // A partition with a backlog leaves half for the later ones, so that it delays only itself.
                 long shareBytes = range == wanted.size() - 1 ? leftBytes : leftBytes / 2;
                 Taken part = take(replica, from, wanted.through(range), shareBytes, Scale.OF_HEAP, rows);
-                records.addAll(part.records());
-                parts.add(new Wanted(part, after, Math.min(wanted.through(range), part.through())));
+                part.records().forEach(record -> wal.verifyUnlessJustDone(record.segment(), record.location()));
+                rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
                 leftBytes -= part.bytes();
             }
         }
-        ReadAhead ahead = new ReadAhead(records);
-        for (Wanted part : parts) {
-            for (Pinned record : part.taken().records()) {
-                ahead.step();
-                wal.verifyUnlessJustDone(record.segment(), record.location());
-            }
-            rows.add(part.taken().partition(), part.taken().records(), part.after(), part.through());
-        }
         return rows.finish();
-    }
-
-    private record Wanted(Taken taken, long after, long through) {}
-
-    private static void prefetchIndexes(
-            AtomicReferenceArray<@Nullable Replica> replicas, PositionRanges wanted, int first) {
-        long sum = 0;
-        for (int range = first; range < Math.min(wanted.size(), first + Prefetch.GROUP); range++) {
-            int partition = wanted.partition(range);
-            Replica replica = partition < replicas.length() ? replicas.get(partition) : null;
-            sum += replica == null ? 0 : replica.index.prefetch();
-        }
-        Prefetch.keep(sum);
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#ledPositions}. */
@@ -182,12 +155,9 @@ public final class HotReader {
         taken.removeIf(part -> part.records().isEmpty());
         taken.sort(Comparator.comparingInt(Taken::partition));
         List<PartitionState> deltas = new ArrayList<>();
-        ReadAhead ahead = new ReadAhead(
-                taken.stream().flatMap(part -> part.records().stream()).toList());
         for (Taken part : taken) {
             Ledger delta = Ledger.startingAt(part.partition(), part.from());
             for (Pinned record : part.records()) {
-                ahead.step();
                 record.verify();
                 delta.apply(record.read(), wal.incarnation());
             }

@@ -83,19 +83,6 @@ final class IndexPage {
         return sizes[(int) (number - firstNumber)];
     }
 
-    /** Any thread may call without a lock, and may then see a page that is half made. */
-    long prefetch() {
-        long[] seenPositions = positions;
-        long[] seenLocations = locations;
-        int[] seenSizes = sizes;
-        if (seenPositions == null || seenLocations == null || seenSizes == null) {
-            return 0;
-        }
-        int last =
-                Math.min(Math.min(count, seenSizes.length), Math.min(seenPositions.length, seenLocations.length)) - 1;
-        return last < 0 ? 0 : seenPositions[last] + seenLocations[last] + seenSizes[last];
-    }
-
     /** The bytes of those of its records that lie in {@code (after, through]}. */
     long sizeBytes(long after, long through) {
         long bytes = 0;

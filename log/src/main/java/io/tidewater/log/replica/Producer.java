@@ -91,16 +91,6 @@ public final class Producer {
         return new Original(batches[slot], (int) batches[slot + 1], (int) batches[slot + 2]);
     }
 
-    /** What {@link #wrote} uses. */
-    public long prefetch() {
-        int slot = 3 * (count == REMEMBERED_BATCHES ? oldest : count - 1);
-        return count == 0
-                ? 0
-                : batches[slot]
-                        + batches[slot + 2]
-                        + (tenures.isEmpty() ? 0 : tenures.getLast().generation());
-    }
-
     public void wrote(LogRecord.Origin origin, long incarnation, long position, long rows) {
         if (count == REMEMBERED_BATCHES) {
             oldest = (oldest + 1) % REMEMBERED_BATCHES;

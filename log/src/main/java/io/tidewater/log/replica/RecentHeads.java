@@ -51,15 +51,6 @@ final class RecentHeads {
         return first == end;
     }
 
-    /** Where the next head will go. */
-    long prefetch() {
-        int at = isEmpty() ? 0 : end;
-        int last = bytes.length - 1;
-        return last < 0
-                ? 0
-                : bytes[Math.min(at, last)] + bytes[Math.min(at + 48, last)] + bytes[Math.min(at + 100, last)];
-    }
-
     boolean isFollowedBy(LogRecord record) {
         return record.number() == lastNumber + 1 && record.previous().position() == lastPosition;
     }

@@ -60,13 +60,6 @@ final class RecordIndex {
         return lastNumber;
     }
 
-    /** Of the last record. Any thread may call without a lock. */
-    long prefetch() {
-        IndexPage page = tail;
-        LogMark start = base;
-        return page == null || start == null ? 0 : page.prefetch() + start.recordNumber();
-    }
-
     /** Whether this log passes through the mark. A position names its epoch, so the logs up to there are then the same. */
     boolean contains(LogMark mark) {
         long number = mark.recordNumber();

@@ -216,16 +216,6 @@ public final class Replica {
         return snapshot(0);
     }
 
-    /** What it takes to add a record. See {@link io.tidewater.core.Prefetch}. */
-    public long prefetchHeads() {
-        return heads.prefetch() + share.bytes();
-    }
-
-    /** What it takes to index or commit one. */
-    public long prefetch() {
-        return heads.unindexed() + share.bytes() + index.prefetch();
-    }
-
     /** Writes the next record, as leader. */
     public boolean append(LogRecord.Kind kind, long position, LogRecord.Origin origin, MemorySegment batch) {
         LogRecord head = LogRecord.head(kind, id, last(), position, committed, origin);

@@ -67,16 +67,6 @@ public final class Segment {
         return file.bytes().asSlice((long) Wal.offsetOf(location) + ENTRY_HEADER_BYTES, sizeBytes);
     }
 
-    /** A record's head and its batch's, and its end, which may lie on another page. See {@link io.tidewater.core.Prefetch}. */
-    public long prefetch(long location, int sizeBytes) {
-        MemorySegment bytes = file.bytes();
-        long start = Wal.offsetOf(location);
-        return (long) bytes.get(INT, start)
-                + bytes.get(INT, start + Math.min(sizeBytes, 64))
-                + bytes.get(INT, start + Math.min(sizeBytes, 128))
-                + bytes.get(INT, start + sizeBytes);
-    }
-
     /** Throws if the disk has damaged this entry since it was written. */
     public void verify(long location) {
         if (validType(Wal.offsetOf(location)) == null) {
