@@ -25,7 +25,7 @@ public record Hello(
         @Nullable List<String> storeNames) {
     private static final int CLIENT_VERSION = 1;
 
-    /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
+    /** It keeps out the releases from before feature levels. It must not rise, or no two builds could run together. */
     private static final int NODE_VERSION = 7;
 
     static final Method<Hello, Empty> METHOD =
