@@ -67,7 +67,10 @@ A question that came meanwhile waited for that and then for its own, which the g
 | Further requests with parts for single questions, beside the shared one | 74, 79, 106. The late leader's old answer moved the first question off its follower's positions |
 | **A part for each question, always,** and a leader counts as late by half of a question's age too | Under 60 in each |
 
-So a late leader's followers do work that grows with the questions. This was not timed on real machines.
+So a late leader's followers do work that grows with the questions, unless many leaders are late. This was not timed on real machines.
+
+**Overload is open.** At 12M rows a second the log's machines were over 80% busy, and rounds stopped: 51 began in 30 s. Hedging made that worse, with 5,700 questions to followers, 17,000 misses and 165 hubs passed by in each second.
+Mirrors then lost their place in the hot tier, and their scans failed. Waiting eight times as long is not enough, since the delay is capped at 150 ms. A budget for hedges would be the next step.
 
 `HubSimulation` caught each of twelve planted bugs with its first seed. It also found one of mine: a hub led a question through its buffer into rows that a recovery had lost, and then passed the leader's refusal on to a mirror that never had them.
 
@@ -85,4 +88,4 @@ So a late leader's followers do work that grows with the questions. This was not
 ## Scans after a failover
 
 Reading found two ways to a scan although a twin had the rows. A copy gave up at the twin's first timeout or refusal, which is likeliest just after a failover. And a second attempt asked for the times that had been missed minutes before, which no twin still had.
-Both are mended. One way is left: a new leader that lacks a mirror's next rows ends it, even if a follower has them. The fault checker's runs did not show it.
+Both are mended. On 300 machines the loss of a zone then cost 26 copies and one scan. One way is left: a new leader that lacks a mirror's next rows ends it, even if a follower has them. The fault checker's runs did not show it.

@@ -69,6 +69,10 @@ final class Feed {
     private final Map<Source, Integer> overlaps = new HashMap<>();
     private long lastQuestion;
     private long lastAdmitted;
+
+    /** Whether many leaders are late. More questions to their followers would then make the cluster busier. */
+    private boolean isBusy;
+
     private long questionNanos;
 
     // The earliest time that a question has named, in this period and in the one before.
@@ -149,10 +153,9 @@ final class Feed {
                 }
             }
         }
-        // When many are late the cluster is busy, and questions to their followers would make it busier.
-        boolean isBusy = late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        isBusy = late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
         for (Led led : late) {
-            if (!isBusy || waitedNanos(led, nowNanos) >= 8 * lateNanos) {
+            if (!isBusy || silentNanos(led, nowNanos) >= 8 * lateNanos) {
                 askFollowers(led, current, nowNanos, lateNanos, requests);
             }
         }
@@ -228,9 +231,13 @@ final class Feed {
         }
     }
 
+    private long silentNanos(Led led, long nowNanos) {
+        return nowNanos - askedAtNanos.getOrDefault(new Source(led.leader(), led.leader()), nowNanos);
+    }
+
     /** A question may wait for two requests in turn, so half of its time counts. */
     private long waitedNanos(Led led, long nowNanos) {
-        long waitedNanos = nowNanos - askedAtNanos.getOrDefault(new Source(led.leader(), led.leader()), nowNanos);
+        long waitedNanos = silentNanos(led, nowNanos);
         for (HeldQuestion one : held) {
             if (one.cursor.open.intersects(led.partitions())) {
                 return Math.max(waitedNanos, (nowNanos - one.cameNanos) / 2);
@@ -261,7 +268,7 @@ final class Feed {
         // twice.
         boolean isOverlap = askedAtNanos.containsKey(source);
         if (resting.contains(source)
-                || (isOverlap && (source.isLeader() || overlaps.getOrDefault(source, 0) >= MAX_OVERLAP))) {
+                || (isOverlap && (source.isLeader() || isBusy || overlaps.getOrDefault(source, 0) >= MAX_OVERLAP))) {
             return;
         }
         List<Item> items = new ArrayList<>();
@@ -271,7 +278,7 @@ final class Feed {
                     one.number <= lastAdmitted && !one.followers.contains(source) ? one.awaitedOf(partitions) : null;
             if (awaited != null) {
                 items.add(new Item(new Part(one.question.pull(), Span.of(awaited, one.cursor.positions), 1), one));
-                if (!source.isLeader()) {
+                if (!source.isLeader() && !isBusy) {
                     one.apart.or(awaited);
                     one.followers.add(source);
                 }

@@ -90,6 +90,9 @@ class RoundsTest {
         Feed stuck = feedWithQuestion(assignments.size());
         stuck.due(assignments, 0, 10);
         assertThat(stuck.due(assignments, 80, 10)).hasSize(assignments.size());
+        stuck.add(new HeldQuestion(stuck.held().getFirst().question, "other", assignments.size(), 81, _ -> {}));
+        stuck.tick();
+        assertThat(stuck.due(assignments, 90, 10)).as("requests that overlap").isEmpty();
     }
 
     @Test
