@@ -1,5 +1,6 @@
 """An outside Iceberg reader sees exactly the durable rows."""
 
+import random
 import time
 import uuid
 from decimal import Decimal
@@ -11,7 +12,9 @@ import urllib3
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.expressions import GreaterThan
+from pyiceberg.table import Table
 from samples import COLUMNS, EMPTY, FULL
+from test_postgres import psql
 
 from tidewater import TidewaterError
 
@@ -27,6 +30,20 @@ def catalog(cluster) -> RestCatalog:
             "s3.region": "us-east-1",
             "s3.access-key-id": store["access_key"],
             "s3.secret-access-key": store["secret_key"],
+        },
+    )
+
+
+def polars_scan(cluster, loaded: Table) -> polars.LazyFrame:
+    store = cluster.record["store"]
+    return polars.scan_iceberg(
+        loaded,
+        storage_options={
+            "aws_endpoint_url": store["url"],
+            "aws_region": "us-east-1",
+            "aws_allow_http": "true",
+            "aws_access_key_id": store["access_key"],
+            "aws_secret_access_key": store["secret_key"],
         },
     )
 
@@ -146,17 +163,7 @@ def test_polars_finds_a_value_of_each_type(cluster, client, catalog, table):
     # polars 1.44 reads a negative bound without its sign, whoever wrote the table.
     positive = FULL | {"price": Decimal(1), "huge": Decimal(10**27)}
     client.producer(table).write([positive, {"id": 1}, {"id": 2, "huge": Decimal(7)}], "durable")
-    store = cluster.record["store"]
-    rows = polars.scan_iceberg(
-        catalog.load_table(f"default.{table}"),
-        storage_options={
-            "aws_endpoint_url": store["url"],
-            "aws_region": "us-east-1",
-            "aws_allow_http": "true",
-            "aws_access_key_id": store["access_key"],
-            "aws_secret_access_key": store["secret_key"],
-        },
-    )
+    rows = polars_scan(cluster, catalog.load_table(f"default.{table}"))
 
     full = rows.collect().sort("id").tail(1)
     for name in FULL:
@@ -212,3 +219,38 @@ def test_erased_rows_leave_earlier_cuts_and_the_files_that_outside_readers_get(c
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert catalog.load_table(f"default.{table}").scan(selected_fields=("id",)).to_arrow().to_pylist() == [{"id": 2}]
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_pyiceberg_and_polars_get_the_live_rows(cluster, client, catalog, table, has_key):
+    key = ", PRIMARY KEY (meter, ts)) WITH (version = v," if has_key else ") WITH ("
+    client.query(
+        f"CREATE TABLE {table} (meter INT, ts DATE, wh INT, v INT{key} partitions = 3, time = ts, key = meter)"
+    )
+    assert catalog.load_table(f"default.{table}").scan().to_arrow().num_rows == 0
+    draw = random.Random(1)
+    live: dict[tuple, tuple] = {}
+
+    def as_tuples(rows: list[dict]) -> list[tuple]:
+        return sorted((row["meter"], str(row["ts"]), row["wh"], row["v"]) for row in rows)
+
+    for version in range(4):
+        rows = [(n // 3, f"2027-01-0{1 + n % 3}", draw.randrange(100), version) for n in draw.sample(range(300), 150)]
+        client.producer(table, f"p{version}").write(
+            [dict(zip(("meter", "ts", "wh", "v"), row, strict=True)) for row in rows], "durable"
+        )
+        live |= {row[:2] if has_key else row: row for row in rows}
+        if version in (1, 2):
+            token = psql(cluster, f"DELETE FROM {table} WHERE wh % 5 = {version}; SHOW tidewater.token")[-1]
+            cluster.run("wait", token, "--stage=published")
+            client.wait(token, "published")
+            live = {name: row for name, row in live.items() if row[2] % 5 != version}
+
+        loaded = catalog.load_table(f"default.{table}")
+        expected = sorted(live.values())
+        assert as_tuples(loaded.scan().to_arrow().to_pylist()) == expected
+        assert as_tuples(polars_scan(cluster, loaded).collect().to_dicts()) == expected
+        assert as_tuples(loaded.scan("wh < 50 AND ts = '2027-01-02'").to_arrow().to_pylist()) == [
+            row for row in expected if row[2] < 50 and row[1] == "2027-01-02"
+        ]
+    assert ("default", table) in catalog.list_tables("default")

@@ -185,7 +185,7 @@ final class LeaderFigures {
     CompletableFuture<StageProtocol.Figures> all(TableDefinition table, long changeCount, Executor executor) {
         return read(table, changeCount, executor).thenCompose(figures -> {
             boolean lacksDurable = figures.stages().stream()
-                    .filter(stage -> stage.stage().equals(Stage.DURABLE))
+                    .filter(stage -> stage.stage().isInCatalog())
                     .flatMapToLong(stage -> Arrays.stream(stage.positions()))
                     .anyMatch(position -> position == Watermarks.UNPROVEN);
             if (!lacksDurable || sources.storeKnownDown().getAsBoolean()) {
@@ -249,7 +249,7 @@ final class LeaderFigures {
         for (int index = 0; index < led.size(); index++) {
             LedPartition partition = led.get(index);
             long figure = progress == null ? Position.NONE : progress.positions()[partition.partition()];
-            boolean durable = stage.equals(Stage.DURABLE);
+            boolean durable = stage.isInCatalog();
             figure = durable ? Math.min(figure, partition.durable()) : figure;
             boolean proved = progress != null
                     && (durable

@@ -182,7 +182,7 @@ final class LeaderWaits {
         TableWaits table = of(tableId);
         table.waiters.add(waiter);
         waiter.done().whenComplete((_, _) -> table.waiters.remove(waiter));
-        if (waiter.stage().equals(Stage.DURABLE)) {
+        if (waiter.stage().isInCatalog()) {
             DerivedStages.Progress durable = sources.progress(tableId, Stage.DURABLE);
             for (Token.Mark mark : waiter.marks()) {
                 if (durable == null || durable.positions()[mark.partition()] < mark.position()) {
@@ -257,7 +257,7 @@ final class LeaderWaits {
         for (Waiter waiter : passed) {
             if (!waiter.marks().stream().allMatch(mark -> proved.get(mark.partition()))) {
                 waiter.done().completeExceptionally(notLeader());
-            } else if (waiter.stage().equals(Stage.DURABLE)) {
+            } else if (waiter.stage().isInCatalog()) {
                 // The next leader must know it as well, with or without the store.
                 sources.logs()
                         .await(waiter.marks(), Level.DURABLE, waiter.deadline())

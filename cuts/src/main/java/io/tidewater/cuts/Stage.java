@@ -19,6 +19,12 @@ public record Stage(String name, long derivedId) {
 
     public static final Stage DURABLE = new Stage("durable", 0);
 
+    /**
+     * Its watermark is that of {@link #DURABLE}, since the Iceberg catalog publishes all that is durable before it answers. Only a table
+     * that can have dead rows lists it. For any other, it is a second name of that stage.
+     */
+    public static final Stage PUBLISHED = new Stage("published", 0);
+
     /** Only a table with a primary key has it. */
     public static final Stage RESOLVED = new Stage("resolved", DerivedStages.RESOLVED_ID);
 
@@ -26,6 +32,9 @@ public record Stage(String name, long derivedId) {
         List<Stage> stages = new ArrayList<>(List.of(ACCEPTED, REPLICATED, QUERYABLE, DURABLE));
         if (table.primaryKey() != null) {
             stages.add(RESOLVED);
+        }
+        if (table.primaryKey() != null || !table.deletions().isEmpty()) {
+            stages.add(PUBLISHED);
         }
         table.views().forEach(view -> stages.add(new Stage(view.stageName(), view.id())));
         table.indexes().forEach(index -> stages.add(new Stage(index.stageName(), index.id())));
@@ -35,11 +44,17 @@ public record Stage(String name, long derivedId) {
     public static Optional<Stage> find(TableDefinition table, String name) {
         return allOf(table).stream()
                 .filter(stage -> stage.name.equalsIgnoreCase(name))
-                .findFirst();
+                .findFirst()
+                .or(() -> Optional.of(DURABLE).filter(_ -> PUBLISHED.name.equalsIgnoreCase(name)));
     }
 
     /** Whether the log itself says how far this stage is. */
     boolean isInLog() {
-        return derivedId == 0 && !equals(DURABLE);
+        return derivedId == 0 && !isInCatalog();
+    }
+
+    /** Whether the boundary of the catalog's current version says so. */
+    boolean isInCatalog() {
+        return equals(DURABLE) || equals(PUBLISHED);
     }
 }

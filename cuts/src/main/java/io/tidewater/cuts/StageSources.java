@@ -12,7 +12,7 @@ public record StageSources(
         PartitionLogs logs, HotTier hotTier, Catalog catalog, DerivedStages derived, BooleanSupplier storeKnownDown) {
     /** How far a stage beyond the log has got, before any proof that the figure is current. */
     DerivedStages.@Nullable Progress progress(long tableId, Stage stage) {
-        if (!stage.equals(Stage.DURABLE)) {
+        if (!stage.isInCatalog()) {
             return derived.progress(tableId, stage.derivedId());
         }
         long[] boundary = catalog.knownBoundary(tableId);

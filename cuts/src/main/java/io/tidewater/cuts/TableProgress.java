@@ -76,7 +76,7 @@ public record TableProgress(
     /** Why a partition counts as behind, or null if it does not. */
     public @Nullable String whyBehind(OfStage stage, int partition) {
         String given = Objects.requireNonNullElse(stage.reasons()[partition], "");
-        boolean durable = stage.stage().equals(Stage.DURABLE);
+        boolean durable = stage.stage().isInCatalog();
         if (stage.positions()[partition] == Watermarks.UNPROVEN) {
             return !given.isEmpty()
                     ? given

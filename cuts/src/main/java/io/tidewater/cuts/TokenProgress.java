@@ -25,7 +25,7 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
         Map<String, OfStage> stages = new LinkedHashMap<>();
         for (TableProgress.OfStage stage : progress.stages()) {
             long[] positions = stage.positions();
-            boolean upToDurable = stage.stage().isInLog() || stage.stage().equals(Stage.DURABLE);
+            boolean upToDurable = stage.stage().isInLog() || stage.stage().isInCatalog();
             long[] passed = committed != null && upToDurable ? committed : positions;
             List<Integer> waiting = marks.stream()
                     .filter(mark -> unchecked.contains(mark.partition())

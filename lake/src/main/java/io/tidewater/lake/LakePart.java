@@ -1,6 +1,8 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
@@ -17,6 +19,8 @@ import io.tidewater.lake.format.Damage;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.publish.PublishCalls;
+import io.tidewater.lake.publish.Publishers;
 import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.settings.LakeSettings;
@@ -29,6 +33,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.ErasedRowFinder;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.lake.Scrubbing;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.SealSource;
@@ -38,12 +43,17 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.task.Threads;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** The cold tier on one node: it seals rows into Parquet, commits them to Iceberg, and keeps the tables tidy. */
 public final class LakePart implements AutoCloseable {
     public static final List<Setting<?>> SETTINGS = LakeSettings.ALL;
+
+    private static final int MAX_PUBLISH_WAITS = 10_000;
+    private static final long METADATA_MILLIS = 10_000;
 
     /** Iceberg's table metadata, and where it is stored. */
     public record Metadata(String location, String json) {}
@@ -54,6 +64,9 @@ public final class LakePart implements AutoCloseable {
     private final ObjectStore store;
     private final NodeCatalog versions;
     private final Lender lender;
+    private final LakeSettings settings;
+    private final PublishCalls publishing;
+    private final Semaphore publishWaits = new Semaphore(MAX_PUBLISH_WAITS);
     private final SealWriter sealWriter;
     private final MergeWorker mergeWorker;
     private final boolean compacting;
@@ -72,7 +85,7 @@ public final class LakePart implements AutoCloseable {
             SealSource source,
             ParquetFiles parquet,
             ErasedRowFinder finder) {
-        LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
+        this.settings = LakeSettings.of(node.settings(), cache.capacityBytes());
         this.compacting = settings.compactionEnabled();
         this.graceMillis = settings.graceMillis();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
@@ -86,6 +99,7 @@ public final class LakePart implements AutoCloseable {
                 settings.manifestCacheBytes(),
                 new PeerPlanners(node, cluster),
                 new Incarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
+        this.publishing = new PublishCalls(node.peers(), cluster, versions);
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, cache, uploader);
         Clocks.serve(node.peers());
@@ -138,6 +152,24 @@ public final class LakePart implements AutoCloseable {
         return part;
     }
 
+    /** Begins to publish the tables that have dead rows and this node as their committer. The caller closes the result. */
+    public AutoCloseable startPublishing(PositionDeletes deletes) {
+        return new Publishers(node, cluster, versions, settings, deletes);
+    }
+
+    /** Completes once {@link #lend} has a version at hand with every commit made before this call. */
+    public CompletableFuture<?> whenPublished(long tableId, Deadline deadline, CompletableFuture<?> abandoned) {
+        if (!publishWaits.tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new TidewaterException(ErrorCode.OVERLOADED, "Too many callers wait for the stage published"));
+        }
+        return threads.supply(() -> {
+                    publishing.await(tableId, deadline, abandoned::isDone);
+                    return tableId;
+                })
+                .whenComplete((_, _) -> publishWaits.release());
+    }
+
     public Catalog catalog() {
         return catalog;
     }
@@ -161,7 +193,7 @@ public final class LakePart implements AutoCloseable {
 
     /**
      * Blocks for the metadata of a version with every commit made before this call, whose objects then stay for {@code
-     * catalog.snapshot_retention}.
+     * catalog.snapshot_retention}. Position deletes hide its dead rows.
      */
     public Metadata lend(long tableId, Deadline deadline) {
         // Asked first, so that no commit in between makes the version look old.
@@ -171,6 +203,15 @@ public final class LakePart implements AutoCloseable {
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
             if (SeenRecords.countIn(current.root()) < leastRecords || catalog.lacksDurableRows(tableId)) {
                 throw Damage.ofOldCopy(store.address());
+            }
+            String obstacle = publishing.obstacleTo(current.root());
+            if (!obstacle.isEmpty()) {
+                throw PublishCalls.notPublished(ErrorCode.UNAVAILABLE, current.root(), obstacle);
+            }
+            if (PublishCalls.needsDeletes(current.root().table())) {
+                String key = publishing.borrow(current.root());
+                byte[] json = versions.store().read(key, Deadline.afterMillis(METADATA_MILLIS));
+                return new Metadata(store.locationOf(key), new String(json, StandardCharsets.UTF_8));
             }
             lender.lend(tableId, current.root().version(), deadline);
             String key = Keys.metadata(tableId, current.root().snapshot().commit());

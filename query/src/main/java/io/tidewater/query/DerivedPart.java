@@ -5,6 +5,7 @@ import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
+import io.tidewater.derived.resolved.ListedDeletes;
 import io.tidewater.derived.resolved.ListedReads;
 import io.tidewater.derived.resolved.ResolverService;
 import io.tidewater.derived.search.IndexKind;
@@ -13,6 +14,7 @@ import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewLayouts;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.stage.Cuts;
@@ -35,6 +37,7 @@ final class DerivedPart implements AutoCloseable {
     private final ResolverService resolvers;
     private final ViewReads views;
     private final DeadLists deadLists;
+    private final PositionDeletes positionDeletes;
 
     private DerivedPart(Neighbours parts, ViewCompiler compiler, Supplier<Cuts> cuts) {
         this.engine = parts.engine();
@@ -52,6 +55,7 @@ final class DerivedPart implements AutoCloseable {
         this.resolvers = new ResolverService(parts, cuts, stages);
         this.views = new ViewReads(stages.reader(), stages.route(), raw);
         this.deadLists = new ListedReads(parts, views);
+        this.positionDeletes = new ListedDeletes(parts, deadLists);
     }
 
     /** It does not wait for other nodes. */
@@ -68,6 +72,10 @@ final class DerivedPart implements AutoCloseable {
 
     DeadLists deadLists() {
         return deadLists;
+    }
+
+    PositionDeletes positionDeletes() {
+        return positionDeletes;
     }
 
     Searches searches() {

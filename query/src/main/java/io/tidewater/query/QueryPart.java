@@ -17,6 +17,7 @@ import io.tidewater.scan.split.Splits;
 import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.PositionDeletes;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
@@ -167,6 +168,10 @@ public final class QueryPart implements AutoCloseable {
 
     public ShortReads shortReads() {
         return shortReads;
+    }
+
+    public PositionDeletes positionDeletes() {
+        return derived.positionDeletes();
     }
 
     public DerivedStages derivedStages() {

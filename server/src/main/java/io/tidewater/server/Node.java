@@ -240,6 +240,7 @@ public final class Node implements AutoCloseable {
         WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
         laterWrites.complete(writes);
 
+        own(lake.startPublishing(query.positionDeletes()));
         Services services = new Services(
                 cluster,
                 tables,
@@ -248,7 +249,8 @@ public final class Node implements AutoCloseable {
                 query.sql(),
                 stages.forClients(query.shortReads()),
                 own(new Workers(own.cores())),
-                own(new Erasing(new NodeParts(context, cluster, log, objects, lake, query))));
+                own(new Erasing(new NodeParts(context, cluster, log, objects, lake, query))),
+                lake);
         new NativeEndpoints(services, context.memory(), reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, new Tickets(context, routes), routes);

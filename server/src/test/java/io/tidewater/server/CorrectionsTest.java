@@ -491,8 +491,9 @@ class CorrectionsTest {
         assertThatThrownBy(() -> rows(Query.of("FROM cuts").since(before))).hasMessageContaining("ask for 'changes'");
         assertThat(rows(Query.of("FROM cuts").since(deleted))).isEqualTo("[]");
         assertThat(cluster.send(cluster.request(0, "/iceberg/v1/namespaces/default/tables/cuts"))
-                        .status())
-                .isEqualTo(400);
+                        .ok()
+                        .findValuesAsText("total-position-deletes"))
+                .containsExactly("1");
         Query follow = Query.of("SELECT id, _sign FROM cuts")
                 .since(before)
                 .follow(Level.DURABLE)
@@ -523,20 +524,10 @@ class CorrectionsTest {
     }
 
     @Test
-    void whatIsNotBuiltIsRefused() {
+    void aKeyTakesNoNull() {
         run("CREATE TABLE closed (k INTEGER PRIMARY KEY) WITH (partitions = 1)");
-        String tables = "/iceberg/v1/namespaces/default/tables";
 
-        InProcessCluster.Answer loaded = cluster.send(cluster.request(0, tables + "/closed"));
-        assertThat(loaded.status()).isEqualTo(400);
-        assertThat(loaded.text()).contains("has a primary key");
-        assertThat(cluster.send(cluster.request(0, tables)).text()).doesNotContain("closed");
         assertThatThrownBy(() -> run("INSERT INTO closed VALUES (NULL)")).hasMessageContaining("NULL");
-        for (String stage : List.of("published")) {
-            assertThatThrownBy(() ->
-                            client.whenReached(stage, List.of(cutOf("closed"))).join())
-                    .hasMessageContaining("stage");
-        }
     }
 
     private static long deleted(String sql, Object... params) {

@@ -11,6 +11,7 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Conversions;
@@ -43,6 +44,11 @@ public final class ManifestList {
     private ManifestList() {}
 
     public static byte[] encode(Root root, UnaryOperator<String> locate) {
+        return encode(root, List.of(), locate);
+    }
+
+    /** @param deletes manifests of delete files */
+    public static byte[] encode(Root root, List<ManifestRef> deletes, UnaryOperator<String> locate) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(SCHEMA))) {
             // Avro lets a file leave its codec unnamed, but pyiceberg then cannot read it.
@@ -52,7 +58,10 @@ public final class ManifestList {
                     .setMeta("sequence-number", Long.toString(root.version()))
                     .create(SCHEMA, bytes);
             for (ManifestRef ref : root.manifests()) {
-                writer.append(record(ref, locate.apply(ref.key())));
+                writer.append(record(ref, ManifestContent.DATA, locate.apply(ref.key())));
+            }
+            for (ManifestRef ref : deletes) {
+                writer.append(record(ref, ManifestContent.DELETES, locate.apply(ref.key())));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -60,13 +69,13 @@ public final class ManifestList {
         return bytes.toByteArray();
     }
 
-    private static GenericRecord record(ManifestRef ref, String location) {
+    private static GenericRecord record(ManifestRef ref, ManifestContent content, String location) {
         long version = Keys.version(ref.key());
         Object[] values = {
             location,
             ref.sizeBytes(),
             ref.shelf().byDay() ? IcebergTable.DAY_SPEC_ID : IcebergTable.UNSPLIT_SPEC_ID,
-            0,
+            content.id(),
             version,
             ref.firstSourceVersion(),
             version,

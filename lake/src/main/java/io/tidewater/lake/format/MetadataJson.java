@@ -31,15 +31,32 @@ public final class MetadataJson {
 
     /** For the store, from where a reader can take it unseen. */
     public static String render(Root root, UnaryOperator<String> locate) {
-        return render(root, root.kept().getLast(), locate);
+        return render(root, root.kept().getLast(), locate).toString();
     }
 
     /** For a reader to whom the version has been lent. */
     public static String renderLent(Root root, UnaryOperator<String> locate) {
-        return render(root, root.snapshot(), locate);
+        return render(root, root.snapshot(), locate).toString();
     }
 
-    private static String render(Root root, Snapshot stable, UnaryOperator<String> locate) {
+    /** For a {@link Publication}. It leaves out the long-lived snapshots, which have no deletes. */
+    public static String renderPublished(
+            Root root, String listKey, List<Publication.DeleteFile> deletes, UnaryOperator<String> locate) {
+        ObjectNode json = render(root.reissued(root.snapshot().commit(), root.manifests()), root.snapshot(), locate);
+        long rows = deletes.stream().mapToLong(Publication.DeleteFile::rowCount).sum();
+        long bytes =
+                deletes.stream().mapToLong(Publication.DeleteFile::sizeBytes).sum();
+        json.withObject("/snapshots/0")
+                .put("manifest-list", locate.apply(listKey))
+                .withObject("/summary")
+                .put("operation", "overwrite")
+                .put("total-files-size", Long.toString(root.snapshot().totalBytes() + bytes))
+                .put("total-delete-files", Integer.toString(deletes.size()))
+                .put("total-position-deletes", Long.toString(rows));
+        return json.toString();
+    }
+
+    private static ObjectNode render(Root root, Snapshot stable, UnaryOperator<String> locate) {
         TableDefinition table = root.table();
         String folder = locate.apply(Keys.table(table.id()));
         ObjectNode json = JsonNodeFactory.instance
@@ -62,7 +79,7 @@ public final class MetadataJson {
                 .put(
                         "tidewater.root",
                         locate.apply(Keys.root(table.id(), root.snapshot().commit())));
-        return json.toString();
+        return json;
     }
 
     private static void addLayout(ObjectNode json, TableDefinition table, List<Snapshot> kept) {

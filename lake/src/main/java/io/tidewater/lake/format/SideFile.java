@@ -19,6 +19,7 @@ public enum SideFile {
     /** Format 2 differs only in having no incarnations, and format 1 in having no tenures either. */
     STATE(0x54575354, 3), // TWST
     LOANS(0x54574C4E, 1), // TWLN
+    PUBLICATION(0x54575042, 1), // TWPB
     /** Only on nodes' disks. */
     VERSION(0x54575653, 1); // TWVS
 

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.PublishedKeys;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
@@ -153,7 +154,7 @@ public final class Janitor implements AutoCloseable {
         AtomicReference<Undeleted> undeleted = new AtomicReference<>(Undeleted.NONE);
         store.forEachPage(Keys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream()
-                    .filter(key -> Keys.isVersioned(key) || Keys.isErasure(key))
+                    .filter(key -> Keys.isVersioned(key) || Keys.isErasure(key) || PublishedKeys.matches(key))
                     .toList();
             if (!objects.isEmpty()) {
                 found.set(true);

@@ -96,7 +96,6 @@ public final class IcebergEndpoints {
         services.cluster()
                 .state()
                 .liveTables()
-                .filter(table -> isPublished(table.definition()))
                 .map(table -> table.definition().name())
                 .filter(name -> exchange.access().allows(Access.Right.READ, name))
                 .sorted()
@@ -112,21 +111,8 @@ public final class IcebergEndpoints {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
         TableDefinition table = services.tables().byName(name, deadline).join().definition();
         exchange.access().require(Access.Right.READ, table);
-        if (!isPublished(table)) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_REQUEST,
-                    ("%s has a primary key or deleted rows, and its files hold every row that was written. Such a table is not yet"
-                                    + " published to Iceberg readers; read it with SQL")
-                            .formatted(table.name()));
-        }
         if (exchange.method().equals("HEAD")) {
             return Json.object();
-        }
-        if (table.isErasing()) {
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "The files of %s still hold erased rows, and are being rewritten; try again later"
-                            .formatted(table.name()));
         }
         LakePart.Metadata metadata = lake.lend(table.id(), deadline);
         ObjectNode body = Json.object()
@@ -134,10 +120,6 @@ public final class IcebergEndpoints {
                 .putRawValue("metadata", new RawValue(metadata.json()));
         body.putObject("config");
         return body;
-    }
-
-    private static boolean isPublished(TableDefinition table) {
-        return table.primaryKey() == null && table.deletions().isEmpty();
     }
 
     private static void notFound(Exchange exchange, boolean isTable, String message) {

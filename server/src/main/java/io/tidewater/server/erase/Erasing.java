@@ -92,8 +92,8 @@ public final class Erasing implements AutoCloseable {
                 .thenAccept(_ -> {});
     }
 
-    /** By table ID, the schema version up to which ERASEs are meant. */
-    private static Map<Long, Integer> versionsIn(List<Token> tokens, ClusterState state) {
+    /** By table ID, the schema version up to which ERASEs and DELETEs are meant. A write's token gives the greatest number. */
+    public static Map<Long, Integer> versionsIn(List<Token> tokens, ClusterState state) {
         Map<Long, Integer> versions = new HashMap<>();
         tokens.forEach(token -> token.byHistory().forEach((historyId, part) -> {
             part.marks().forEach(mark -> versions.put(mark.tableId(), Integer.MAX_VALUE));
@@ -101,7 +101,7 @@ public final class Erasing implements AutoCloseable {
                 if (!state.history().sharesSchema(historyId, cut.tableId(), cut.schemaVersion())) {
                     throw new TidewaterException(
                             ErrorCode.POSITION_LOST,
-                            "The token is later than the backup or copy that this cluster was restored from. Run its ERASE again");
+                            "The token is later than the backup or copy that this cluster was restored from. Run its DELETE or ERASE again");
                 }
                 versions.merge(cut.tableId(), cut.schemaVersion(), Math::max);
             }

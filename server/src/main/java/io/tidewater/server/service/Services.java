@@ -4,8 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.cuts.Stage;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.Tables;
+import io.tidewater.lake.LakePart;
 import io.tidewater.server.erase.Erasing;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
@@ -27,7 +29,8 @@ public record Services(
         SqlService sql,
         ShortReads shortReads,
         Workers workers,
-        Erasing erasing) {
+        Erasing erasing,
+        LakePart lake) {
     private static final int VALUE_BYTES = 48;
 
     /** A wait has a place at each leader until its time is up, so a long one is made of turns, while its caller stays. */
@@ -57,6 +60,21 @@ public record Services(
     /** Waits for tokens to reach a stage, but not for long after the caller has gone. */
     public CompletableFuture<Void> await(
             List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
+        CompletableFuture<Void> passed = awaitInTurns(tokens, stage, access, deadline, abandoned);
+        return stage.equalsIgnoreCase(Stage.PUBLISHED.name())
+                ? passed.thenCompose(_ -> publish(tokens, deadline, abandoned))
+                : passed;
+    }
+
+    /** Once their rows are durable, has the tokens' tables made ready for the Iceberg catalog. */
+    private CompletableFuture<Void> publish(List<Token> tokens, Deadline deadline, CompletableFuture<?> abandoned) {
+        return CompletableFuture.allOf(Erasing.versionsIn(tokens, cluster.state()).keySet().stream()
+                .map(tableId -> lake.whenPublished(tableId, deadline, abandoned))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> awaitInTurns(
+            List<Token> tokens, String stage, Access access, Deadline deadline, CompletableFuture<?> abandoned) {
         Deadline turn = deadline.atMostMillis(WAIT_TURN_MILLIS);
         CompletableFuture<Void> reached = stage.equalsIgnoreCase(Erasing.STAGE)
                 ? erasing.await(tokens, access, turn)
@@ -66,7 +84,9 @@ public record Services(
                     && turn.remainingMillis() < WAIT_TURN_MILLIS / 2
                     && !abandoned.isDone()
                     && TidewaterException.from(failure).code().isTransient();
-            return goesOn ? await(tokens, stage, access, deadline, abandoned) : CompletableFuture.failedFuture(failure);
+            return goesOn
+                    ? awaitInTurns(tokens, stage, access, deadline, abandoned)
+                    : CompletableFuture.failedFuture(failure);
         });
     }
 

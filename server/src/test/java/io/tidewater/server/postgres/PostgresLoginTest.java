@@ -47,7 +47,7 @@ class PostgresLoginTest {
         server = new PostgresServer(
                 node.context(),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                new Services(null, null, null, null, null, null, null, null),
+                new Services(null, null, null, null, null, null, null, null, null),
                 new TwoKeys(true, SALT, verifiers),
                 () -> tls);
     }

@@ -1,0 +1,120 @@
+package io.tidewater.lake.publish;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
+import java.util.function.BooleanSupplier;
+
+/** How any node gets a table's committer to publish it. Calls block. */
+public record PublishCalls(Peers peers, Cluster cluster, NodeCatalog catalog) {
+    /** A caller asks again this often, and so finds a new committer. */
+    static final long TURN_MILLIS = 2_000;
+
+    private static final long RETRY_MILLIS = 100;
+
+    /** Iceberg's Java client gives up after three minutes. */
+    private static final long LOAD_MILLIS = 150_000;
+
+    /** @param borrows whether an outside reader will get the publication, so that its version must be lent */
+    record Request(long tableId, long leastVersion, boolean borrows) {}
+
+    /**
+     * @param metadataKey empty if it is not published yet
+     * @param trouble why that is, or empty if it only takes time
+     */
+    record Answer(String metadataKey, String trouble) {}
+
+    static final Method<Request, Answer> PUBLISH = Method.of(
+                    350, "lake.publish", Method.Lane.BULK, Request.class, Answer.class)
+            .withDetours();
+
+    /** If not, every version can be handed out as it is. */
+    public static boolean needsDeletes(TableDefinition table) {
+        return table.primaryKey() != null || !table.deletions().isEmpty();
+    }
+
+    /** Why no outside reader may have this version, even with position deletes, or empty. */
+    public String obstacleTo(Root root) {
+        TableDefinition stored = root.table();
+        TableDefinition known = cluster.state()
+                .findLiveTable(stored.id())
+                .map(TablePlacement::definition)
+                .orElse(stored);
+        if (stored.isErasing() || stored.erasures().latest() < known.erasures().latest()) {
+            return "its files still hold erased rows, and are being rewritten";
+        }
+        return stored.deletions().size() < known.deletions().size() ? "its catalog lacks a DELETE" : "";
+    }
+
+    /** The key of the metadata of a publication of this version or a later one, which is lent. */
+    public String borrow(Root root) {
+        return ask(root, true, Deadline.afterMillis(LOAD_MILLIS), () -> false);
+    }
+
+    /** Returns once a version with every commit made before this call is published. */
+    public void await(long tableId, Deadline deadline, BooleanSupplier isAbandoned) {
+        Root root = currentRoot(tableId, deadline);
+        for (String obstacle = obstacleTo(root); !obstacle.isEmpty(); obstacle = obstacleTo(root)) {
+            if (deadline.remainingMillis() < 3 * RETRY_MILLIS || isAbandoned.getAsBoolean()) {
+                throw notPublished(ErrorCode.TIMEOUT, root, obstacle);
+            }
+            Threads.backOff(RETRY_MILLIS);
+            root = currentRoot(tableId, deadline);
+        }
+        if (needsDeletes(root.table())) {
+            ask(root, false, deadline, isAbandoned);
+        }
+    }
+
+    private Root currentRoot(long tableId, Deadline deadline) {
+        try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
+            return current.root();
+        }
+    }
+
+    private String ask(Root root, boolean borrows, Deadline deadline, BooleanSupplier isAbandoned) {
+        long tableId = root.table().id();
+        Request request = new Request(tableId, root.version(), borrows);
+        String trouble = "";
+        while (!deadline.hasPassed() && !isAbandoned.getAsBoolean()) {
+            String committer = cluster.state()
+                    .findLiveTable(tableId)
+                    .orElseThrow(() -> TableStore.dropped(tableId))
+                    .committer();
+            Deadline pause = deadline.atMostMillis(RETRY_MILLIS);
+            try {
+                Answer answer = deadline.await(peers.call(committer, PUBLISH, request, 2 * TURN_MILLIS));
+                if (!answer.metadataKey().isEmpty()) {
+                    return answer.metadataKey();
+                }
+                trouble = answer.trouble();
+            } catch (TidewaterException e) {
+                trouble = deadline.hasPassed()
+                        ? trouble
+                        : "node %s did not answer (%s)".formatted(committer, e.getMessage());
+            }
+            if (!pause.hasPassed()) {
+                Threads.backOff(RETRY_MILLIS);
+            }
+        }
+        throw notPublished(
+                borrows ? ErrorCode.UNAVAILABLE : ErrorCode.TIMEOUT,
+                root,
+                trouble.isEmpty() ? "its position deletes are being written" : trouble);
+    }
+
+    public static TidewaterException notPublished(ErrorCode code, Root root, String reason) {
+        return new TidewaterException(
+                code, "Table %s is not published yet: %s".formatted(root.table().name(), reason));
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidewater.lake.publish;
+
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.commit.Lender;
+import io.tidewater.lake.format.Publication;
+import io.tidewater.lake.publish.PublishCalls.Answer;
+import io.tidewater.lake.publish.PublishCalls.Request;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Task;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Publishes one table's current version whenever someone asks, and does nothing otherwise. Any thread may call. */
+final class Publisher implements AutoCloseable {
+    private static final long POLL_MILLIS = 100;
+
+    private final Publishers.Shared shared;
+    private final long tableId;
+    private final Task publishing;
+    private final Task sweeping;
+
+    /** Like requests share an answer, and each is gone within a turn. */
+    private final Map<Request, CompletableFuture<String>> waiting = new ConcurrentHashMap<>();
+
+    Publisher(Publishers.Shared shared, long tableId) {
+        this.shared = shared;
+        this.tableId = tableId;
+        PublicationSweeper sweeper = new PublicationSweeper(shared, tableId);
+        this.sweeping = shared.node()
+                .background()
+                .task("Deleting old position deletes", tableId, shared.threads(), sweeper)
+                .atMostEvery(sweeper.intervalMillis());
+        this.publishing = shared.node()
+                .background()
+                .task("Publishing to Iceberg readers", tableId, shared.threads(), this::round);
+        sweeping.wake();
+    }
+
+    /** It answers within a turn. A round that has begun goes on, so the caller loses nothing by asking again. */
+    CompletableFuture<Answer> ask(Request request) {
+        CompletableFuture<String> metadataKey = waiting.computeIfAbsent(
+                request,
+                _ -> new CompletableFuture<String>()
+                        .completeOnTimeout("", PublishCalls.TURN_MILLIS, TimeUnit.MILLISECONDS));
+        publishing.wake();
+        return metadataKey.thenApply(key -> {
+            waiting.remove(request, metadataKey);
+            return new Answer(key, publishing.error());
+        });
+    }
+
+    private long round() {
+        if (waiting.isEmpty()) {
+            return Task.SLEEP;
+        }
+        // In this order, no publication replaces that of a later version.
+        StoredPublication stored = StoredPublication.read(shared.store(), tableId, Publishers.soon());
+        try (PinnedVersion current = shared.catalog().pinCurrent(tableId, Publishers.soon())) {
+            TableDefinition known = shared.cluster().state().table(tableId).definition();
+            // A definition gets to the catalog just before it comes in force.
+            if (current.root().table().isErasing() || known.schema().version() < current.schemaVersion()) {
+                return POLL_MILLIS;
+            }
+            Publication published = new PublicationWriter(shared, current.known(), stored).publish();
+            sweeping.wake();
+            List<Map.Entry<Request, CompletableFuture<String>>> served = waiting.entrySet().stream()
+                    .filter(waiter -> waiter.getKey().leastVersion() <= current.version())
+                    .toList();
+            if (served.stream().anyMatch(waiter -> waiter.getKey().borrows())) {
+                new Lender(shared.store(), shared.settings().snapshotRetentionMillis())
+                        .lend(tableId, current.version(), Publishers.soon());
+            }
+            served.forEach(waiter -> waiter.getValue().complete(published.metadataKey()));
+        }
+        return Task.SLEEP;
+    }
+
+    @Override
+    public void close() {
+        publishing.close();
+        sweeping.close();
+        waiting.values().forEach(metadataKey -> metadataKey.complete(""));
+    }
+}

@@ -1,0 +1,30 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.BitSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of data files that a cut does not show, and writes them as Iceberg's position deletes. Calls block. */
+public interface PositionDeletes {
+    /** The rows that are replaced, deleted or under a retention floor at one cut. Any thread may call. */
+    interface Hidden {
+        /**
+         * A hash of all that decides which of the file's rows are hidden, or null if none is. Two cuts with the same one hide the same
+         * rows of it. It reads nothing.
+         */
+        @Nullable
+        UUID fingerprintOf(DataFile file);
+
+        /** By their numbers in the file, from 0. */
+        BitSet rowsOf(DataFile file, Deadline deadline);
+    }
+
+    /** @param table it has no pending ERASE */
+    Hidden at(TableDefinition table, Cut cut, Deadline deadline);
+
+    /** A local delete file for at least one row of the data file at this location. */
+    ParquetFiles.Written write(TableDefinition table, String location, BitSet rows);
+}
