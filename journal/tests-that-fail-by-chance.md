@@ -128,3 +128,9 @@ A review of new tests found these before CI did. Each still fails without its fi
 | That scene of `IdentityTest`, now in `ClusterRecordTest`, needed one term of 10 s. Those stops left none, so it judged a scene with an election after two minutes | The finding is now [in the controller's log](bugs/old-nodes-acknowledge-after-a-restore.md). The test waits for that, and then holds through any elections |
 
 `NodeIdTest`'s two tests of a revoked key still fail under those stops. Each new leader starts the wait of 11 s again, and they allow 30 s.
+
+## A failure that only looked like load
+
+At load averages over 100, `ClusterRecordTest`'s leader on a slow store never served. The first guess was repeated elections. But seven runs of seven failed, and the one whose log was read had one election.
+A thread dump showed the cause. The fixture delayed every call on the store by 5 s, and each read of the record had begun to call `locationOf` too, which sends nothing. So one read took a whole lease.
+The fixture now delays only calls that have a deadline, and the test is unchanged. Without [the fix that it guards](bugs/leader-without-a-lease-waited-on-a-slow-store.md), its scene still never serves.

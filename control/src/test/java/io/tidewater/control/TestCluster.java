@@ -320,7 +320,8 @@ final class TestCluster implements AutoCloseable {
         unreachable.setDown(true);
         return (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
-                    if (Thread.currentThread().getName().equals("cluster-record")) {
+                    boolean isRequest = List.of(method.getParameterTypes()).contains(Deadline.class);
+                    if (isRequest && Thread.currentThread().getName().equals("cluster-record")) {
                         readsMayGo.join();
                         Thread.sleep(leaderLatencyMillis);
                     }
