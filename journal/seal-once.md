@@ -152,3 +152,23 @@ seals and the last minute of a backfill go the old way. So **no row is encoded o
 
 Large batches went from 88 to 99 ns to 83 to 93. With 100 columns or long texts, any change was lost in the noise. What is left is flat: waits for memory are a third to a half, and nothing else is over 8%.
 Only slices that fit the cache would end those waits, and they would give a lookup five row groups to search where it has one.
+
+## The burst with all of it
+
+One pair of `bench/measure halyard-burst:85 --warmup 15 --settle --set node.real_time=false`, on an idle 32-core machine. "After" also has [announced seals](store-path.md#seals-that-follow-the-commits). No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Seconds waited for the host's CPU | 6 | 68 |
+| Thousand rows for each CPU-second; with later merges | 374; 357 | 427; 397 |
+| Cores that merge; of the engine's processes | 0.79; 0.76 | 0.40; 0.11 |
+| Million rows merged in all, of 400 sealed | 464 | 462 |
+| Durable ack p50; p99, ms | 930; 2,828 | 787; 1,958 |
+| Write-to-answer p99, ms (limit 100) | 1,348 | 788 |
+| The slowest of billing's totals, ms | 225 | 1,858 |
+| GB written; the largest node's peak, MiB | 90; 4,057 | 93; 4,227 |
+
+**This does not show the modelled saving in rewrites.** Much of so short a backfill goes the old way, at its start and its end. And the old code merged far fewer rows than two rewrites of the backfill would be, which we cannot explain.
+Over a third of the difference in cores is the engine's, which may only follow from the first run's longer stall. Runs of five minutes should decide whether the wait stays.
+
+**Both runs stalled, from about 50 s on, with the same slow disk as above.** So seals of 64 MiB only put that off. The store's and the caches' files are all new blocks, and with the logs they seem to be enough.

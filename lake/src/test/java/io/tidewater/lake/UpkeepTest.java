@@ -9,6 +9,7 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
@@ -300,6 +301,12 @@ class UpkeepTest {
     }
 
     private String holdAnUpload(CompletableFuture<Void> release) {
+        // A seal's first upload is announced, and would be committed while its answer is held. So this holds the
+        // second.
+        cluster.store.beforeUpload = _ -> {
+            cluster.store.beforeUpload = _ -> {};
+            throw FaultyStore.unavailable();
+        };
         CompletableFuture<String> uploaded = new CompletableFuture<>();
         cluster.store.afterPut = key -> {
             if (key.contains("/data/") && uploaded.complete(key)) {
