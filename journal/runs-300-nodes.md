@@ -10,3 +10,5 @@ One machine runs 36 nodes at a tenth of the burst ([spare nodes](spare-nodes.md)
 4. What does a zone cost that is lost, and returns all at once?
 
 One run answers all four. The highest rate, lookups on 12 and 48 nodes, and 1,000 nodes come after those.
+
+A second run asks the first four again: do rarer moves of leaderships, quicker followers, a longer warm-up and the pieces' second copies shorten the tails that stolen CPU and a returning zone caused?
