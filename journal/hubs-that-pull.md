@@ -53,7 +53,17 @@ In a profile of the thread, no part stood out: the leader's extraction was 22%, 
 | Calls for each round | 12.4, 13.3, 14.5 | 8.7, 8.0, 8.1 |
 
 So the first version was **worse**. I saw two likely causes. A node's own question went through a timer of no length, which costs a turn of a busy loop. And a hub's tick was 0.5 ms for each leader, so on 12 nodes 2 ms where the grid's was 5.
-"Pull at once for a node's own mirror, and every 5 ms for others" changes both. It was timed only on three nodes of the busy machine, in turn with the grid: 130, 86 and 84 thousand a second, against 105, 97 and 86. That shows no difference, and cannot rule out one of 5%.
+"Pull at once for a node's own mirror, and every 5 ms for others" changes both. The same runs were then made again, while that machine's host was busy:
+
+| | Grid | With that change |
+|---|---|---|
+| 3 nodes: thousands a second | 71, 96, 99 | 81, 74, 97 |
+| The same on the shared machine | 105, 97, 86 | 130, 86, 84 |
+| 12 nodes: thousands a second | 91, 108, 111 | 116, 103, 116 |
+| p99, ms | 78, 67, 63 | 65, 71, 63 |
+| Cores | 10.7, 9.0, 9.4 | 10.2, 10.0, 9.8 |
+
+Twelve nodes are level again. On three the ranges overlap, but each median is lower, by 11 and 15%, so a loss is not ruled out.
 
 **Pauses.** Each of 8 nodes was paused for 400 ms in turn, under the same dashboard, in one run of each build on the busy machine. Lookups had a p50, p99 and p99.9 of 2.5, 18 and 110 ms with the grid, and 4.2, 21 and 48 ms after.
 Acknowledgments, which no hub touches, had a median of 1.7 and 2.4 ms in those runs, so the medians say little.
