@@ -25,6 +25,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [five-minutes-on-one-disk](five-minutes-on-one-disk.md) | What five minutes of the burst showed that 20 s did not |
 | [row-path-small-steps](row-path-small-steps.md) | Lingering at middling rates, which halved the CPU but slowed pools of threads; a third less garbage |
 | [block-log](block-log.md) | Replication by blocks, where producers' sockets are read, and the bugs planted in it |
+| [cache-misses](cache-misses.md) | What a small batch costs in the kernel and in Java, why prefetching was removed, and the compiler's flags |
 
 ## Overload and outages
 
@@ -76,7 +77,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [stand-in-store](stand-in-store.md) | The stand-in store and local processes |
 | [store-path](store-path.md) | The round trips of a durable write, two ways to shorten them that lost, and checksums from the writer |
 | [many-tables](many-tables.md) | What 500 tables with a trickle and a view cost, and why this design cannot go under 360 requests a second |
-| [seal-once](seal-once.md) | Two chains of seals, files that need no merge, and the pacer |
+| [seal-once](seal-once.md) | Two chains of seals, the pacer, and why large seals stalled the disk |
+| [merges-for-lookups](merges-for-lookups.md) | Files are merged once lookups have paid for it |
+| [published](published.md) | Position deletes lie beside a version, and are made when a reader asks |
 
 ## Reads
 
@@ -114,6 +117,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [split-by-key](split-by-key.md) | Filters through joins and windows, and blocks that run in parts on many nodes |
 | [primary-keys](primary-keys.md) | Where keys are resolved, and what that costs |
 | [delete](delete.md) | A DELETE as a schema version, and predicates that cannot fail |
+| [erase](erase.md) | Where an ERASE's condition lies, and what the search for a marker found |
+| [resolved](resolved.md) | Lists of dead rows, for scans, views and search |
 
 ## Views and search
 
@@ -138,6 +143,9 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [few-log-nodes](few-log-nodes.md) | Keeping the logs on as many nodes as the load needs |
 | [small-machines](small-machines.md) | The JVM's settings for small machines |
 | [feature-level](feature-level.md) | One level for messages and stored formats, and how a test notices a change |
+| [hubs-that-pull](hubs-that-pull.md) | Hubs pull once for all mirrors |
+| [roles-by-load](roles-by-load.md) | Each role has as many nodes as its load needs |
+| [spare-nodes](spare-nodes.md) | What a node with no role cost, and how it became idle |
 
 ## Interfaces and security
 
@@ -184,3 +192,4 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-memory-leads](runs-memory-leads.md) | Leads on memory and reads that did not show, at 0.4.0 |
 | [rows-under-an-old-floor](rows-under-an-old-floor.md) | An upgrade from 0.2.0 with expired rows in the log |
 | [row-path-redesigns](row-path-redesigns.md) | What blocks, two chains of seals and the pacer gained together, and what got worse |
+| [runs-300-nodes](runs-300-nodes.md) | 300 machines from a cold start, and through faults |

@@ -30,7 +30,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Upkeep | `system.failures` does not name a merge's silent upload. A node without replicas is never found cut off, so it stays a committer, and its merges count as lost until a detour is found | Reading |
 | Upkeep | Adding a dotted column to an upgraded table rewrites all its files from before 0.4.0, also those that never had it | Reading |
 | Disks | If over a third of the nodes lack room for a seal, nothing moves. Running queries and a merge's scratch files do not give way to a seal | Reading |
-| Links | Mirrors take no detours. Over a broken link view reads and key lookups took up to 15 s, and none failed | Two runs |
+| Links | A read's call to a mirror's owner takes no detour | Reading |
 | Memory | With `query.long_concurrency` raised and the spill folder full, one of 16 paused cursors was refused with `OVERLOADED`. A task that goes on after a long pause fails with `UNAVAILABLE` if its rows have moved to files | Seen once; reading |
 | Memory | An index keeps nulls at their full width | Seen |
 | Memory | A native result stays for up to 60 s if its client's host vanishes without closing the socket. Each read of a view may hold back 64 MiB of unsaved rows that no budget counts; 32 such readers ended no node | Reading |
@@ -43,17 +43,21 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | PostgreSQL | A view's latest rows with nulls first and no start time need a mirror of the whole view, and a search's ranking does not take nulls first. A driver's INSERTs were not tested under overload | Reading |
 | PostgreSQL | A parameter with two different `numeric` uses, or cast to `numeric(12,2)[]`, is described as text, so asyncpg refuses a number for it. `unnest($1::numeric[])` refuses asyncpg's floats | Seen |
 | Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
-| Reads | Hubs and relays are still two mechanisms, and so are the page messages of scans and of pieces. A flood shares its queue with quiet callers of the same statement, whose median was 1.6 s | Reading; seen |
+| Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
+| Hubs | Under overload, hedges to followers and other hubs multiply and rounds stop; they need a budget. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Seen at 12M rows/s; reading |
+| Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
+| ERASE | It could make only the pieces in its footprint again, and keep mirrors and the Iceberg catalog while it is pending. Neither it nor `published` is in a simulation, and `check` lacks `published` | Reading |
+| Keys | A scattered backfill's cost to the resolver grows with the square of its size. One node writes all position deletes | Reading |
+| Lake | One pair of runs merged as many rows with the backfill's wait as without. Five minutes should decide whether it stays | Seen once |
+| Log | Copies and checksums of rows take 0.8 cores in the burst. While syncs are slow, `Proofs` takes up to 13% of the log's threads | Seen |
 | Split queries | Text and UUID keys split only by hashes, so each part reads all rows. Filters do not pass into UNION ALL. A slow node's part is not hedged | Reading |
-| Warm-up | It could replay peers' recent statements, keep backlog copies through a restart, and load all of a mirror's shards by one scan. The Python client does not prefer nodes that are ready | Reading |
+| Warm-up | It could replay peers' recent statements. The Python client does not prefer nodes that are ready | Reading |
 | Loading | One file goes to one partition, and one thread splits a CSV file into fields. The rule for totals refused 6 of 4,000 random small tables | Seen |
 | Lake | Durable acknowledgments still miss 1 s at p99, mostly through the commit's round trips. New mirrors and saved pieces are not paced. `HandoffSimulation` makes only seals of one file, and only its first node hurries a whole table | Seen; reading |
 | Split queries | A recursive step that reads a table in place hangs DuckDB for an unknown reason, so such statements are not split. `FROM c, c PIVOT (...) p` is refused as ambiguous | Seen |
 | PostgreSQL | A quotient of a subquery's average is refused unless rounded: beside `*`, as a GROUP BY key, and over a materialized view, UNION or DISTINCT | Seen |
-| Warm-up | Its three definitions appear in the audit log as `admin`'s. A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. `/ready` gives 200 for a node that is slow or leaving | Seen |
+| Warm-up | A node that is killed in it and restarts with `node.warm_up=never` keeps its folder. Its private controller writes to the real node's log. A node that goes on duty takes leaderships, reads and hot files all at once | Seen |
 | DELETE | Of 48 sent twelve at a time, five got `UNAVAILABLE` with `not_written`. Writes' tokens could carry their count of DELETEs, so that `at` need not refuse them | Seen |
-| Reads | In the burst the median of `billing_totals` rose from 77 to 187 ms to 262 to 483. Reading files in place for split queries is suspected | Three runs each |
-| Warm-up | Its ports are chosen before they are bound. Once in 40 starts one was taken meanwhile, and the node went on duty cold | Seen |
 | Reads | A key's `concurrent_queries` is checked only after planning | Reading |
 
 No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension could not be installed; 48 or more running nodes; the systemd unit; and Parquet files from fastparquet, which could not be installed either.
