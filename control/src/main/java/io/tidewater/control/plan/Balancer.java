@@ -239,7 +239,8 @@ final class Balancer {
         return isFitToLead(nodeId)
                 && !(cpu.latelySaturated() && nodes.movesSparingly())
                 && cpu.mayTakeFrom(cpu(assignment.leader()))
-                && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
+                && (leaderships.allowsFullStep(nodeId, ring.size())
+                        || (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId)));
     }
 
     private Cpu cpu(String nodeId) {
