@@ -91,6 +91,8 @@ Single runs on one-core nodes of a busy machine, at 4,827 lookups a second, with
 **The spell is half as long, but more reads failed in it, and the target is still missed.** In those 10 s the node takes leaderships and clients' reads, copies the hot files and compiles, all at once, while the others are at 90%.
 It should copy the files while it prepares, and clients should bring it in slowly. In that planned restart the p99 was 2,359 ms for the first 5 s, and then 27 to 215, with three spells of twenty over 100.
 
+The six steps were removed, since their one run tripled the failed reads, and the target is that none fails. They are in "Try giving a node's leaderships back in six steps". The runs of `overload`, `backlog`, `scans`, `rolling` and `grow` on that day had them too.
+
 The log of compilations shows one more cause. Trouble takes branches that had never run, so the compiled code of `ReadQueue`, `ShortReadRouter` and `CompletableFuture` is thrown away just then. Turning the compiler's
 speculation off was not tried.
 

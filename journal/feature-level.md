@@ -28,3 +28,5 @@ A node that is down counts by its last registration, as in Kafka. Leaving it out
 It does not see inside parts that travel as plain bytes, such as a mirror's rows, or the files' entries in a batched read. Stored files that are laid out by hand are covered by their version numbers and the releases' archives.
 
 Nothing is marked with a later level yet. So the raise has run only to a level 6 that equals 5, and a real change under a level has never been tried.
+
+**A wrong guess.** A test of a slow store then failed on a busy machine, and we blamed elections under load. It failed every time: its store delayed each call, and reading the record now also asked for the record's location.

@@ -239,8 +239,7 @@ final class Balancer {
         return isFitToLead(nodeId)
                 && !(cpu.latelySaturated() && nodes.movesSparingly())
                 && cpu.mayTakeFrom(cpu(assignment.leader()))
-                && (leaderships.allowsFullStep(nodeId, ring.size())
-                        || (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId)));
+                && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
     }
 
     private Cpu cpu(String nodeId) {

@@ -20,15 +20,7 @@ final class Ramp {
         this.leastStep = leastStep;
     }
 
-    private int total;
-
-    /** Whether it has gained under a sixth of the average node's work. */
-    boolean allowsFullStep(String nodeId, int nodes) {
-        return gained.getOrDefault(nodeId, 0) < total / Math.max(1, nodes) / SMALL_STEPS;
-    }
-
     void has(String nodeId) {
-        total++;
         held.merge(nodeId, 1, Integer::sum);
     }
 
