@@ -111,7 +111,7 @@ class PublishedTest {
         cluster.sql(0, "CREATE TABLE plain (n BIGINT, ts DATE) WITH (time = ts)");
         write(
                 0,
-                "INSERT INTO plain SELECT range, if(range % 2 = 0, DATE '2027-01-01', NULL) FROM range(100)",
+                "INSERT INTO plain SELECT range, if(range % 2 = 0, DATE '2027-01-01', NULL) FROM range(-300000, 100)",
                 "published");
         assertOutside(1, "plain", LongStream.range(0, 100));
         assertThat(publishedKeys("plain")).isEmpty();

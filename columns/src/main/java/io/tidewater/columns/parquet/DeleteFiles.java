@@ -26,7 +26,7 @@ public final class DeleteFiles {
     private static final Column FILE_PATH = new Column(2_147_483_546, "file_path", ColumnType.TEXT, false);
     private static final Column POS = new Column(2_147_483_545, "pos", ColumnType.BIGINT, false);
 
-    private static final int PAGE_ROWS = 8_192;
+    private static final int PAGE_ROWS = PageValues.MAX_ROWS;
     private static final int GROUP_ROWS = 32 * PAGE_ROWS;
     private static final int PAGES_PER_READ = 8;
 
