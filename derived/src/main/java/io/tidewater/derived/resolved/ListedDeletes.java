@@ -5,7 +5,9 @@ import io.tidewater.columns.parquet.DeleteFiles;
 import io.tidewater.columns.parquet.FileSource;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.scan.OpenLists;
@@ -24,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the resolver's lists of dead rows into position deletes. */
@@ -34,7 +37,8 @@ public record ListedDeletes(Neighbours parts, DeadLists lists) implements Positi
         return new Masked(
                 parts.cache().at(ObjectStore.Priority.BACKGROUND),
                 listed == null ? withoutLists(table, cut, deadline) : listed,
-                Removal.of(table.timeColumn().orElse(null), cut.floors()));
+                Removal.of(table.timeColumn().orElse(null), cut.floors()),
+                mask -> lists.doubt(table.id(), mask));
     }
 
     /** As a read does when the resolver cannot help. */
@@ -66,8 +70,9 @@ public record ListedDeletes(Neighbours parts, DeadLists lists) implements Positi
         }
     }
 
+    /** @param doubt has a mask's stored lists checked, and made again if they are lost or damaged */
     private record Masked(
-            FileCache cache, RowMask live, @Nullable Removal removal) implements Hidden {
+            FileCache cache, RowMask live, @Nullable Removal removal, Consumer<RowMask> doubt) implements Hidden {
         private record Causes(List<Long> listedIds, List<Long> sparedIds, Floors floors) {}
 
         @Override
@@ -87,6 +92,11 @@ public record ListedDeletes(Neighbours parts, DeadLists lists) implements Positi
             try (OpenLists open = new OpenLists(cache, deadline);
                     FileSource source = new FileSource(cache, file.key(), file.sizeBytes(), deadline)) {
                 return DeleteFiles.hiddenRows(source, open.open(maskOf(file)), removalIn(file));
+            } catch (TidewaterException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE && live.needsStore()) {
+                    doubt.accept(maskOf(file));
+                }
+                throw e;
             } catch (IOException e) {
                 throw new UncheckedIOException("Cannot read %s: %s".formatted(file.key(), e), e);
             }
