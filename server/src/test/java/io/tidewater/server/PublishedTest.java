@@ -113,7 +113,7 @@ class PublishedTest {
                 0,
                 "INSERT INTO plain SELECT range, if(range % 2 = 0, DATE '2027-01-01', NULL) FROM range(-300000, 100)",
                 "published");
-        assertOutside(1, "plain", LongStream.range(0, 100));
+        assertOutside(1, "plain", LongStream.range(-300_000, 100));
         assertThat(publishedKeys("plain")).isEmpty();
 
         write(0, "DELETE FROM plain WHERE n < 10", "published");
