@@ -134,3 +134,6 @@ A review of new tests found these before CI did. Each still fails without its fi
 At load averages over 100, `ClusterRecordTest`'s leader on a slow store never served. The first guess was repeated elections. But seven runs of seven failed, and the one whose log was read had one election.
 A thread dump showed the cause. The fixture delayed every call on the store by 5 s, and each read of the record had begun to call `locationOf` too, which sends nothing. So one read took a whole lease.
 The fixture now delays only calls that have a deadline, and the test is unchanged. Without [the fix that it guards](bugs/leader-without-a-lease-waited-on-a-slow-store.md), its scene still never serves.
+
+`UpkeepTest`'s held upload was no longer condemned. A seal is now [announced](store-path.md) as its upload starts, so the commit found the file and took it. The tests of held uploads now hold a second attempt, which is never announced.
+Two more hold an announced upload: one that its commit finds, and one that it misses.

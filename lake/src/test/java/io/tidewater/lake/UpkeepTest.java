@@ -5,8 +5,10 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.testing.FaultyStore;
@@ -48,6 +50,9 @@ class UpkeepTest {
     private static final String[] HARD_COLLECTION = {
         "gc.grace", "0ms", "gc.sweep_interval", "50ms", "catalog.snapshot_retention", "0ms", "seal.interval", "1s"
     };
+
+    /** A seal that its timer starts is not announced. */
+    private static final String[] NO_TRICKLE = {"seal.interval", "1h", "compaction.enabled", "false"};
 
     @TempDir
     Path directory;
@@ -307,6 +312,10 @@ class UpkeepTest {
             cluster.store.beforeUpload = _ -> {};
             throw FaultyStore.unavailable();
         };
+        return holdTheNextUpload(release);
+    }
+
+    private String holdTheNextUpload(CompletableFuture<Void> release) {
         CompletableFuture<String> uploaded = new CompletableFuture<>();
         cluster.store.afterPut = key -> {
             if (key.contains("/data/") && uploaded.complete(key)) {
@@ -322,7 +331,45 @@ class UpkeepTest {
     void anUploadThatIsHeldPastItsCondemnationIsSealedAgain() {
         start(Tables.readings(3));
         CompletableFuture<Void> release = new CompletableFuture<>();
-        String key = holdAnUpload(release);
+        assertCondemnedAndSealedAgain(holdAnUpload(release), release);
+    }
+
+    @Test
+    void anAnnouncedUploadThatMissedItsCommitIsCondemnedAndSealedAgain() {
+        start(Tables.readings(3), NO_TRICKLE);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        CompletableFuture<String> missed = new CompletableFuture<>();
+        cluster.store.beforeLook = key -> {
+            if (key.contains("/data/") && !release.isDone()) {
+                missed.complete(key);
+                throw new TidewaterException(ErrorCode.NOT_FOUND, "No object " + key);
+            }
+        };
+        String key = holdTheNextUpload(release);
+        assertThat(deadline().await(missed)).isEqualTo(key);
+
+        assertCondemnedAndSealedAgain(key, release);
+    }
+
+    @Test
+    void anAnnouncedUploadWhoseAnswerIsHeldIsCommittedOnce() {
+        start(Tables.readings(3), NO_TRICKLE);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        String key = holdTheNextUpload(release);
+        awaitFiles(1);
+        cluster.setState(1, Member.State.GONE);
+        cluster.publish();
+        awaitSweeps();
+        release.complete(null);
+
+        cluster.writeDurably(1, 4);
+
+        cluster.assertAllDurable();
+        assertThat(cluster.currentFiles()).extracting(DataFile::key).hasSize(2).contains(key);
+        assertThat(cluster.node(1).metric("lake_lost_seals_total")).isZero();
+    }
+
+    private void assertCondemnedAndSealedAgain(String key, CompletableFuture<Void> release) {
         // The committer then no longer asks that node about its uploads.
         cluster.setState(1, Member.State.GONE);
         cluster.publish();
