@@ -94,6 +94,19 @@ class DutiesTest {
     }
 
     @Test
+    void aRingThatHasGrownToAllButTheVotersServesQueriesAgain() {
+        Simulation cluster = withTable(66, 12);
+        assertThat(withRole(cluster, QUERY)).doesNotContainAnyElementsOf(holders(cluster));
+
+        cluster.nodes.values().forEach(node -> node.link.setPressure(0, 40));
+        cluster.runUntil("it grows", 120_000, () -> cluster.state().ring().size() == 63);
+        cluster.settle();
+
+        assertEven(cluster, 63);
+        assertThat(withRole(cluster, QUERY)).isEqualTo(holders(cluster)).doesNotContainAnyElementsOf(VOTERS);
+    }
+
+    @Test
     void anOutageThatOnlyTheRingNoticesTakesNoNodeOutOfService() {
         Simulation cluster = withTable(60, 12);
 

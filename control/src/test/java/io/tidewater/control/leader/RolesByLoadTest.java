@@ -65,6 +65,24 @@ class RolesByLoadTest {
     }
 
     @Test
+    void aShortageOfCpuCountsOnceItLastsAndOneOfRoomAtOnce() {
+        start(27);
+        List<String> first = ring();
+
+        for (int peak = 0; peak < 2; peak++) {
+            press(first, 90, 0);
+            cluster.run(13_000);
+            press(first, 60, 0);
+            cluster.run(2_500);
+        }
+        cluster.run(30_000);
+        assertThat(ring()).isEqualTo(first);
+
+        press(first, 30, 40);
+        cluster.runUntil("it doubles", 2_500, () -> ring().size() == 24);
+    }
+
+    @Test
     void aRingThatWouldBeBusyWithoutALostZoneGrowsAsThatIsReplaced() {
         start(36);
         press(ring(), 55, 0);
@@ -189,6 +207,37 @@ class RolesByLoadTest {
 
         cluster.nodes.values().forEach(node -> node.link.setMirrors(MirrorUsage.NONE));
         cluster.runUntil("it is forgotten", 10_000, () -> reads().tables().isEmpty());
+    }
+
+    @ParameterizedTest(name = "into {1}")
+    @CsvSource({"500,2", "100,1"})
+    void shardsAreMergedAfterTenCalmMinutesBesideTheirFormerOwners(long bytes, int count) {
+        start(27);
+        read(10, 4_000, 100);
+        List<List<String>> divided = shards().owners();
+
+        read(580, bytes, 100);
+        assertThat(shards().owners()).hasSize(16).isEqualTo(divided);
+
+        cluster.runUntil("they are merged", 30_000, () -> shards().owners().size() == count);
+        assertThat(shards().formerOwners()).isEqualTo(divided);
+        read(10, bytes, 100);
+        assertThat(shards().formerOwners()).isEmpty();
+        assertWellPlaced(bytes);
+
+        read(10, 4_000, 100);
+        assertThat(shards().owners()).hasSize(16);
+    }
+
+    @Test
+    void shardsStayWhileAQuarterAsManyAreNeeded() {
+        start(18);
+        read(10, 4_000, 100);
+        ReadPlacement before = reads();
+
+        read(640, 1_000, 100);
+
+        assertThat(reads()).isEqualTo(before);
     }
 
     @Test
