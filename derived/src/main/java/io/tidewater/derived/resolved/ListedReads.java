@@ -216,11 +216,10 @@ public final class ListedReads implements DeadLists {
             @Nullable Selection selection,
             boolean wantsLists,
             Deadline deadline) {
-        // A row that lost to an erased one wins again, and the lists know that only once the files have been rewritten.
+        // The lists and their partial rows count erased rows until the files have been rewritten.
         if (table.erasures().pending().stream()
                 .map(Erasure::footprint)
-                .anyMatch(erased -> !erased.rows().isEmpty()
-                        && new Times(erased.firstTime(), erased.lastTime()).overlaps(Times.of(table, filters)))) {
+                .anyMatch(erased -> erased.mayMeet(table, erased.rows(), filters))) {
             return null;
         }
         Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);

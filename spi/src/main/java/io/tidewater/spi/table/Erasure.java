@@ -1,6 +1,8 @@
 package io.tidewater.spi.table;
 
 import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.List;
 
 /**
  * One ERASE whose rows may still be in files. Its condition can hold personal data, so that lies in an object of its own,
@@ -14,9 +16,16 @@ public record Erasure(String conditionKey, int conditionBytes, int checksum, Foo
      *
      * @param schemaVersion the one that the ERASE made
      * @param rows in each partition, from the first of them to the last
-     * @param firstTime the start of the first one's day, in the unit of the time column. Likewise {@code lastTime} ends a day
+     * @param firstTime the start of the first one's day, in the unit of the time column. Likewise {@code lastTime} ends a day.
+     *     If none of the rows has a time, the first is after the last
      */
     public record Footprint(int schemaVersion, PositionRanges rows, long firstTime, long lastTime) {
+        /** Whether a read of these positions may want one of its rows. Only a filter on the time rules out rows without one. */
+        public boolean mayMeet(TableDefinition table, PositionRanges wanted, List<ColumnFilter> filters) {
+            ColumnFilter times = new ColumnFilter(table.timeFieldId(), firstTime, lastTime, List.of());
+            return !rows.intersect(wanted).isEmpty() && filters.stream().noneMatch(times::excludes);
+        }
+
         /** One that covers both. */
         Footprint plus(Footprint later) {
             PositionRanges both = rows.plus(later.rows.minus(rows));

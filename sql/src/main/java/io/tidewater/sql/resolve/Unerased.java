@@ -230,18 +230,12 @@ public final class Unerased implements Scans, Views, Searches {
         int known = latestKnownBy(at, table);
         if (table.erasures()
                 .allFootprints()
-                .anyMatch(erased -> erased.schemaVersion() > known && mayMeet(erased, table, wanted, filters))) {
+                .anyMatch(erased -> erased.schemaVersion() > known && erased.mayMeet(table, wanted, filters))) {
             throw new TidewaterException(
                     ErrorCode.CUT_EXPIRED,
                     "Rows of %s that this cut had may have been erased since. To read its other rows, ask for 'without_erased'"
                             .formatted(table.name()));
         }
-    }
-
-    private static boolean mayMeet(
-            Erasure.Footprint erased, TableDefinition table, PositionRanges wanted, List<ColumnFilter> filters) {
-        ColumnFilter times = new ColumnFilter(table.timeFieldId(), erased.firstTime(), erased.lastTime(), List.of());
-        return !erased.rows().intersect(wanted).isEmpty() && filters.stream().noneMatch(times::excludes);
     }
 
     /** A write's token names no schema, so its position tells which ERASEs came before it. */
@@ -268,7 +262,7 @@ public final class Unerased implements Scans, Views, Searches {
         }
         PositionRanges wanted = only == null ? PositionRanges.upTo(cut.positions()) : only;
         return table.pending.stream()
-                .filter(erasure -> mayMeet(erasure.footprint(), table.newest, wanted, filters))
+                .filter(erasure -> erasure.footprint().mayMeet(table.newest, wanted, filters))
                 .map(erasure -> catalog.conditionOf(erasure, deadline))
                 .filter(condition -> condition.filters().stream()
                         .noneMatch(own -> filters.stream().anyMatch(own::excludes)))
