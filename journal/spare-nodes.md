@@ -34,7 +34,7 @@ At the end of the first minute 36 nodes take 1.8 times the CPU of three, and ove
 
 ## What is left
 
-A spare node of 300 took 5% of a core, and its profile is flat. ZGC's director has 0.7, which no flag changes. The compilers have 0.8, and second copies and other virtual threads 1.0.
+In the first run on 300 nodes a spare one took about 5% of a core, and its profile is flat. ZGC's director has 0.7, which no flag changes. The compilers have 0.8, and second copies and other virtual threads 1.0.
 With so many nodes the pace of second copies never binds, so nearly every file is copied: 100 MB a second in the burst.
 
 Runs of 36 nodes on 13 shared cores collapsed whatever the code, and so their counts were those of an overload. Only their last half minute was of use.
