@@ -61,6 +61,7 @@ Nodes that started cold under such a load, with load averages of 100 to 390, did
 | By reading the code, a resolver that began over 10 s behind would look up every row | It chose what to hold in memory by the clock | By the times of the rows that it is about to read |
 | The resolver's node ran out of heap, twice | Most likely a late step ended hundreds of waits at once, and each answer copied its contested rows. No heap was dumped | At most four answers at a time. It did not recur in four runs |
 | On a starved machine, nearly every read looked up rows itself | Probably a slow store, which turned off the steps' lookups for a minute | They stop only while it is down |
+| After one bit of a saved list was flipped, scans, joins and searches kept failing | Only a scan that failed before its first rows told the resolver | Any statement that used a saved list and ends with `UNAVAILABLE` does |
 
 The simulation caught all of twelve planted bugs, the hardest at seed 80.
 

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -123,7 +124,8 @@ class ResolvedTest {
         write(3, 700, 50);
         client.whenReached("durable", List.of(tokenOf(freshCut()))).join();
         InProcessCluster.eventually(() -> metric("resolver_saves_total") > 0 && metric("resolver_unsaved_pieces") == 0);
-        loseObjects(".piece");
+        harmObjects(
+                ".piece", (store, name) -> store.delete(List.of(name), soon()).requireNone());
         for (int node = 0; node < InProcessCluster.NODES; node++) {
 
             cluster.stop(node);
@@ -190,18 +192,44 @@ class ResolvedTest {
         }
     }
 
-    private static void loseObjects(String ending) {
+    @Test
+    void aDamagedListIsMadeAgainOnceASearchHasFailedOnIt() throws SQLException {
+        create(true);
+        // So many that the list does not travel with the tasks.
+        client.query(
+                "INSERT INTO r SELECT range // 2, '2027-01-01', 2, 1, 1, if(range < 6, 'oil', NULL), range % 2 FROM range(140000)");
+        client.whenReached("resolved", List.of(tokenOf(freshCut()))).join();
+        client.whenReached("durable", List.of(tokenOf(freshCut()))).join();
+        InProcessCluster.eventually(() -> metric("resolver_unsaved_pieces") == 0);
+        harmObjects(".dead", (store, name) -> {
+            byte[] bytes = store.get(name, soon()).orElseThrow().bytes();
+            bytes[Integer.BYTES] ^= 1;
+            store.delete(List.of(name), soon()).requireNone();
+            store.put(name, bytes, soon());
+        });
+        Map<String, String> search = Map.of("sql", "SELECT count(*) FROM r WHERE matches(note, 'oil')");
+
+        assertThat(cluster.post(0, "/v1/sql", search).text()).contains("damaged");
+
+        InProcessCluster.eventually(() -> cluster.post(0, "/v1/sql", search).status() == 200);
+        assertThat(cluster.post(0, "/v1/sql", search).ok().get("rows")).hasToString("[[3]]");
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(10_000);
+    }
+
+    private static void harmObjects(String ending, BiConsumer<ObjectStore, String> harm) {
         Settings settings = new Settings(
                 Map.of("store.url", cluster.storeUrl(), "store.access_key", "access", "store.secret_key", "secret"));
         try (StoreClient objects = new StoreClient(settings, new Metrics())) {
-            Deadline deadline = Deadline.afterMillis(10_000);
             String folder = "derived/%x/%x/".formatted(freshCut().tableId(), DerivedStages.RESOLVED_ID);
-            List<String> keys = objects.store().list(folder, "", deadline).stream()
+            List<String> keys = objects.store().list(folder, "", soon()).stream()
                     .map(ObjectStore.Entry::key)
                     .filter(name -> name.endsWith(ending))
                     .toList();
             assertThat(keys).isNotEmpty();
-            objects.store().delete(keys, deadline).requireNone();
+            keys.forEach(name -> harm.accept(objects.store(), name));
         }
     }
 

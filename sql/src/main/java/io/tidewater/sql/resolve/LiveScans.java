@@ -43,6 +43,9 @@ public final class LiveScans implements Scans {
     private final @Nullable DeadLists lists;
     private final Map<Long, Boolean> served = new ConcurrentHashMap<>();
 
+    /** The masks that it has used and that need the store, each with its table's ID. */
+    private final Map<RowMask, Long> storedMasks = new ConcurrentHashMap<>();
+
     /** Scans that find the dead rows by themselves. */
     public LiveScans(Scans stored, Engine engine, List<Start> starts) {
         this(stored, engine, starts, null);
@@ -108,7 +111,21 @@ public final class LiveScans implements Scans {
     /** Null if the lists cannot help. */
     @Nullable
     RowMask liveRows(Cut cut, List<ColumnFilter> filters, Deadline deadline) {
-        return lists == null ? null : lists.liveRows(startOf(cut).table, cut, filters, false, stored, deadline);
+        return lists == null
+                ? null
+                : noted(cut, lists.liveRows(startOf(cut).table, cut, filters, false, stored, deadline));
+    }
+
+    /** For a statement that has failed. A lost or damaged list can show on any node, and after the first rows. */
+    public void doubtLists() {
+        storedMasks.forEach((mask, tableId) -> Objects.requireNonNull(lists).doubt(tableId, mask));
+    }
+
+    private @Nullable RowMask noted(Cut cut, @Nullable RowMask mask) {
+        if (mask != null && mask.needsStore()) {
+            storedMasks.put(mask, cut.tableId());
+        }
+        return mask;
     }
 
     /** Null if the lists cannot help. */
@@ -117,7 +134,9 @@ public final class LiveScans implements Scans {
         boolean isNarrow =
                 request.filters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
 
-        RowMask live = from.liveRows(table, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline);
+        RowMask live = noted(
+                request.cut(),
+                from.liveRows(table, request.cut(), request.filters(), isNarrow, owner.owning(stored), deadline));
         if (live == null) {
             return null;
         }
@@ -189,13 +208,15 @@ public final class LiveScans implements Scans {
 
         RowMask live = from == null || request.columns().contains(Column.SIGN)
                 ? null
-                : from.liveRows(
-                        startOf(request.cut()).table,
+                : noted(
                         request.cut(),
-                        request.filters(),
-                        true,
-                        owner.owning(stored),
-                        deadline);
+                        from.liveRows(
+                                startOf(request.cut()).table,
+                                request.cut(),
+                                request.filters(),
+                                true,
+                                owner.owning(stored),
+                                deadline));
         if (from == null || live == null) {
             return null;
         }

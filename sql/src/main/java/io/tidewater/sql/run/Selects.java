@@ -161,7 +161,12 @@ final class Selects {
                     readers.catalog(),
                     engine,
                     Stream.concat(tables.stream(), atCuts.stream()).toList());
-            scans = liveScans(atCuts);
+            scans = query.hold(liveScans(atCuts), used -> {
+                TidewaterException failure = query.failure();
+                if (failure != null && failure.code() == ErrorCode.UNAVAILABLE) {
+                    used.doubtLists();
+                }
+            });
             inputs = new Inputs(engine, ofLiveRows(), unerased, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
