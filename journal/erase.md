@@ -38,6 +38,24 @@ Zeroing records in place would break checksums, and would miss old entries in th
 | The steps can be ordinary changes of the definition | While a node is down each waits 11 s for its lease, and holds up the next. The test took 36 s from the ERASE to clean running nodes. Progress changes no answer, so only the statement's own change waits now |
 | Listing the condition among a backup's parts is enough | A backup failed while an ERASE was pending, since its folder took only versioned names |
 
+Random statements against a second model, and trials by hand, found two more:
+
+| Guess | What showed it wrong |
+|---|---|
+| An ERASE that loses the race for the definition can just try again | Sixteen callers sent 48 ERASEs, and about half ended with `UNAVAILABLE`, after 32 scans each. Every ERASE changes the definition up to five times, and each change undid all the others' scans. Now a node runs a table's DELETEs and ERASEs in turn, and a scan holds for as long as the schema version and the floors do |
+| Copies of a backlog are temporary files | They had moved to a folder of their own, which the scrub did not wait for. This was found by reading: in a trial the copies went first |
+
+## A value in a DELETE's condition
+
+`DELETE ... WHERE name = 'x'` keeps that text after the customer is erased: in the controller's log, the table's metadata and the audit log. An expected-failure test in `ErasureTest` shows it. Neither cure is built.
+
+| Cure | Lacks |
+|---|---|
+| Keep the deleted rows' positions in place of the condition | It is exact, but a definition has room only for small DELETEs |
+| Keep the condition in an object, and have an ERASE replace it by a list of positions | A new stored format. The lists would stop being a cache, and the audit log would have to leave out every DELETE's condition |
+
+A subquery is kept only as its results, and a parameter of it is not logged. So `WHERE id IN (SELECT id FROM t WHERE name = $1)` leaves no name, which the same test checks.
+
 ## What it costs
 
 Three nodes of 2 GiB on seven shared cores of a busy machine, so only large ratios count. The table has 9.6M rows of 100,000 meters over four days, and one meter is erased. Wall milliseconds from Python, as the median of seven, in two runs:

@@ -12,6 +12,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -20,10 +21,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -216,6 +221,54 @@ class ErasureTest {
                 .doesNotContain("zqlogged");
         erase(2, "ERASE FROM owners WHERE id IN (SELECT id FROM owners WHERE name = 'b')");
         assertThat(rows("FROM owners")).isEqualTo("[[2, c]]");
+    }
+
+    @Test
+    void manyErasesAndDeletesAtOnceAllTakeEffect() {
+        run("CREATE TABLE crowd (id BIGINT) WITH (partitions = 1)", "INSERT INTO crowd FROM range(41)");
+        try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntStream.range(0, 40)
+                    .mapToObj(id -> CompletableFuture.runAsync(
+                            () -> cluster.sql(
+                                    id % 3, (id % 4 == 0 ? "DELETE" : "ERASE") + " FROM crowd WHERE id = " + id),
+                            callers))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(rows("FROM crowd")).isEqualTo("[[40]]");
+    }
+
+    @Test
+    void aCopyOfABacklogHoldsItBackUntilItIsDeleted() throws IOException {
+        run("CREATE TABLE copied (id BIGINT) WITH (partitions = 1)", "INSERT INTO copied VALUES (1)");
+        // It stands for one that a read still holds. A real one takes an outage and many megabytes. Nodes
+        // delete stray files once after their start, but no folder that has files.
+        Path copy = directory.resolve("n2/backlog-copies/held");
+        Path content = Files.createFile(Files.createDirectories(copy).resolve("rows"));
+        Token erased = erase(1, "ERASE FROM copied");
+        try {
+            InProcessCluster.eventually(() -> waitingFor(erased).contains("backlog-copies/held"));
+        } finally {
+            Files.delete(content);
+            Files.deleteIfExists(copy);
+        }
+        client.whenReached("erased", List.of(erased)).join();
+    }
+
+    @Test
+    void expectedFailureAValueInTheConditionOfADeleteOutlastsAnErase() {
+        run(
+                "CREATE TABLE leavers (id INTEGER, name TEXT) WITH (partitions = 1)",
+                "INSERT INTO leavers VALUES (1, 'zqnamed'), (2, 'zqlookedup')",
+                "DELETE FROM leavers WHERE name = 'zqnamed'");
+        client.query("DELETE FROM leavers WHERE id IN (SELECT id FROM leavers WHERE name = $1)", "zqlookedup");
+        client.whenReached("erased", List.of(erase(2, "ERASE FROM leavers"))).join();
+
+        assertThat(new MarkerSearch("zqlookedup").filesIn(directory)).isEmpty();
+        // No file should have this one either.
+        assertThat(new MarkerSearch("zqnamed").filesIn(directory))
+                .anyMatch(file -> file.startsWith("store/"))
+                .anyMatch(file -> file.startsWith("n1/control/"));
     }
 
     /** Starts a statement that waits for new rows, and returns its ID. No file is rewritten under it. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeScrub {
     /** Spill, backlog copies, unsaved pieces and files on their way to the store. None says whose rows it has. */
-    private static final List<String> TEMPORARY_FOLDERS = List.of("cache/scratch", "engine/spill", "engine/spools");
+    private static final List<String> TEMPORARY_FOLDERS =
+            List.of("backlog-copies", "cache/scratch", "engine/spill", "engine/spools");
 
     /** It shows parts of the engine's memory. */
     private static final String CRASH_LOG = "engine/crash.log";

@@ -168,7 +168,7 @@ final class Scrubber implements AutoCloseable {
 
     /** Otherwise a loss of power could bring the deleted files back. */
     private void syncFolders() throws IOException {
-        for (String name : List.of("log", "cache/v1", "catalog", "history", "manifests")) {
+        for (String name : List.of("log", "backlog-copies", "cache/v1", "catalog", "history", "manifests")) {
             Path path = parts.node().directory().resolve(name);
             if (Files.isDirectory(path)) {
                 try (FileChannel channel = FileChannel.open(path)) {

@@ -7,6 +7,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
@@ -55,6 +56,7 @@ final class Ddl {
     private static final long START_PATIENCE_MILLIS = 10_000;
 
     private final SecureRandom random = new SecureRandom();
+    private final TableTurns turns = new TableTurns();
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
     private final Supplier<OptionalLong> clock;
@@ -88,7 +90,7 @@ final class Ddl {
     }
 
     void run(Command.Definition command, RunningQuery query) {
-        audited(() -> apply(command, query), query);
+        audited(() -> runUntilJudged(() -> apply(command, query), query), query);
     }
 
     Deletes.Done delete(Command.Delete command, RunningQuery query) {
@@ -98,10 +100,10 @@ final class Ddl {
             Audit.run(
                     query.access(),
                     "ERASE FROM " + command.table(),
-                    () -> runUntilJudged(() -> done.add(applyErase(command, query)), query));
+                    () -> runInTurn(command, () -> done.add(applyErase(command, query)), query));
             fenceErasures(done.getLast().token().cuts().getFirst(), query);
         } else {
-            audited(() -> done.add(applyDelete(command, query)), query);
+            audited(() -> runInTurn(command, () -> done.add(applyDelete(command, query)), query), query);
         }
         return done.getLast();
     }
@@ -118,8 +120,19 @@ final class Ddl {
                                 prepared.done().rows(),
                                 table.name(),
                                 prepared.erasure().schemaVersion()),
-                () -> replace(table.withErasure(prepared.erasure()), query));
+                () -> replace(latestLike(table).withErasure(prepared.erasure()), query));
         return prepared.done();
+    }
+
+    /** The table's latest revision if a scan of this one holds for it, as when only earlier ERASEs have taken steps. Else this one. */
+    private TableDefinition latestLike(TableDefinition scanned) {
+        return cluster.state()
+                .findLiveTable(scanned.id())
+                .map(TablePlacement::definition)
+                .filter(latest -> latest.schema().version() == scanned.schema().version()
+                        && latest.floorCount() == scanned.floorCount()
+                        && latest.name().equals(scanned.name()))
+                .orElse(scanned);
     }
 
     /** Notes which writes come after the ERASE that made this cut. If that fails it still holds, and their tokens count as earlier. */
@@ -166,13 +179,24 @@ final class Ddl {
                     query.access(),
                     "delete %d rows of %s where %s"
                             .formatted(prepared.done().rows(), table.name(), deletion.predicate()),
-                    () -> replace(table.withDeletion(deletion), query));
+                    () -> replace(latestLike(table).withDeletion(deletion), query));
         }
         return prepared.done();
     }
 
     private void audited(Runnable change, RunningQuery query) {
-        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), () -> runUntilJudged(change, query));
+        Audit.run(query.access(), Tokens.condense(query.sql(), Audit.MAX_CHARS), change);
+    }
+
+    /** Of statements that scan a table side by side, all but one would have to scan it again. */
+    private void runInTurn(Command.Delete command, Runnable change, RunningQuery query) {
+        TableTurns.Turn turn = turns.join(command.table());
+        try {
+            withoutEffect(() -> query.await(turn.start()), query);
+            runUntilJudged(change, query);
+        } finally {
+            turn.leave().run();
+        }
     }
 
     private void runUntilJudged(Runnable change, RunningQuery query) {
