@@ -137,3 +137,17 @@ The fixture now delays only calls that have a deadline, and the test is unchange
 
 `UpkeepTest`'s held upload was no longer condemned. A seal is now [announced](store-path.md) as its upload starts, so the commit found the file and took it. The tests of held uploads now hold a second attempt, which is never announced.
 Two more hold an announced upload: one that its commit finds, and one that it misses.
+
+## A stall that only looked like a view's
+
+`check --tight --producers 1500 --rate 1500 --set node.memory=2GiB` stalled on eight busy cores, waiting for a view's read. The logs were full of views that took rows from files, so the first guess was a view that never catches up.
+But its gaps kept moving with the newest rows, which `--tight` pushes out of the hot tier at once. And every kind of read of that table missed the checker's 3 s. The cores had no idle time.
+
+| One run each, with pauses, on a shared machine at load averages of 20 to 250 | Median read of the view | Of the table | Median lookup | First recovery |
+|---|---|---|---|---|
+| 0.4.0 with its own checker, 8 cores | 2.6 s | 2.5 s | 0.6 s | 65 s |
+| 7ead77cc, 8 cores | Timed out | Timed out | 1.2 s | Stalled |
+| With the new log rounds and seals, 8 cores | Timed out | Timed out | 3.1 s | Stalled |
+| The same, 32 cores | 90 ms | 237 ms | 56 ms | 7 s, and no violation |
+
+So that load is too much for those cores, and nothing was changed. The other work on the machine differed, so the first three rows do not rank the builds.
