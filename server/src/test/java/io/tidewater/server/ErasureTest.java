@@ -128,6 +128,30 @@ class ErasureTest {
         compare.run();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {", PRIMARY KEY (meter)) WITH (", ") WITH (", ") WITH (time = ts,"})
+    void aViewSubtractsNoDeadRowThatIsBeingErasedThoughItHasNoTime(String options) {
+        String table = "timeless" + options.length();
+        run(
+                "CREATE TABLE %s (meter BIGINT, wh BIGINT, ts TIMESTAMP%s partitions = 1)".formatted(table, options),
+                "CREATE MATERIALIZED VIEW %s_load AS SELECT meter %% 2 AS odd, sum(wh) AS wh FROM %<s GROUP BY 1"
+                        .formatted(table),
+                "INSERT INTO %s VALUES (1, 1, NULL), (3, 20, NULL), (5, 300, '2027-01-01')".formatted(table),
+                "DELETE FROM %s WHERE wh = 1".formatted(table));
+        String total = "SELECT wh FROM %s_load".formatted(table);
+        String before = rows(total);
+        assertThat(before).contains("320");
+        client.whenReached("published", List.of(cutOf(table))).join();
+
+        String holder = holdBackRewrite(table);
+        Token erased = erase(1, "ERASE FROM %s WHERE meter = 1".formatted(table));
+        String pending = rows(total);
+        run("CANCEL QUERY '%s'".formatted(holder));
+        client.whenReached("erased", List.of(erased)).join();
+
+        assertThat(List.of(pending, rows(total))).containsOnly(before);
+    }
+
     @Test
     void aNodeThatIsDownHoldsItBackByNameWhileTheOthersAreScrubbed() {
         MarkerSearch marker = new MarkerSearch("zqdownmark");
