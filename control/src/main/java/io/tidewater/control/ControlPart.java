@@ -166,7 +166,7 @@ public final class ControlPart implements AutoCloseable {
         link.reportMemory(context.memoryBytes());
         link.reportCold(self.cold());
         // The first listener, so the folder has its ID before any log takes a row.
-        link.subscribe(state -> joining.joined(link.clusterId(), link.featureLevel(), state));
+        link.subscribe(state -> joining.joined(link.clusterId(), link.requiredLevel(), state));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated, joining.folder());
         joining.disproved().thenRun(link::abandon);

@@ -7,9 +7,12 @@ import static io.tidewater.spi.testing.Waiting.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.core.Build;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -90,6 +93,32 @@ class VoterDiskTest extends ClusterFixture {
         nodes.store.setDown(false);
 
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
+    }
+
+    /** Were it set aside as damaged, a start of all voters on an earlier release would leave only a restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStateOfALaterFeatureLevelIsKept(boolean hasUnknownKind) throws IOException {
+        startWithPurgedLogs();
+        nodes.killAll();
+        Map<String, Object> edit = Map.of("kind", hasUnknownKind ? "Unknown" : "RaiseLevel");
+        byte[] state = Records.toBytes(Map.of(
+                "ledger", Map.of("featureLevel", Build.THIS.newestLevel() + 1, "pending", Map.of("edit", edit))));
+        for (Path snapshot : raftFiles("n1", SNAPSHOT)) {
+            CheckedFile.write(
+                    snapshot,
+                    ByteBuffer.allocate(1 + state.length)
+                            .put((byte) 1)
+                            .put(state)
+                            .array());
+        }
+
+        nodes.start(VOTERS);
+
+        await("n1 names the cause", () -> {
+            assertThat(root.resolve("n1")).isDirectoryNotContaining("glob:**control-unused-*");
+            return String.valueOf(nodes.part("n1").describe().votingTrouble()).contains("Run a later release");
+        });
     }
 
     @Test

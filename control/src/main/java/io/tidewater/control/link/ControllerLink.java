@@ -239,6 +239,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return published.ledger().featureLevel();
     }
 
+    /** It also counts a raise that waits for the store. */
+    public int requiredLevel() {
+        return published.ledger().requiredLevel();
+    }
+
     public Map<String, String> credentials() {
         return published.credentials();
     }

@@ -1,6 +1,8 @@
 package io.tidewater.control.state;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Build;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -92,15 +94,37 @@ public record Change(
         }
         InputStream body = new ByteArrayInputStream(bytes, 1, bytes.length - 1);
         try (InputStream in = bytes[0] == PLAIN_FORMAT ? body : new InflaterInputStream(body)) {
-            Change change = Records.fromBytes(in.readAllBytes(), Change.class);
-            // A voter that went on from here could lead, and would write the state without the parts that it does not
-            // know.
-            if (change.ledger != null) {
-                Build.THIS.requireLevel(change.ledger.requiredLevel(), "The cluster");
-            }
-            return change;
+            return parse(in.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Change parse(byte[] bytes) {
+        try {
+            Change change = Records.fromBytes(bytes, Change.class);
+            if (change.ledger != null) {
+                requireLevel(change.ledger.requiredLevel());
+            }
+            return change;
+        } catch (UncheckedIOException e) {
+            // A later level may have kinds and constants that this build cannot parse.
+            requireLevel(Records.fromBytes(bytes, JsonNode.class)
+                    .at("/ledger/featureLevel")
+                    .asInt());
+            throw e;
+        }
+    }
+
+    /**
+     * A voter that went on could lead, and would write the state without the parts that it does not know. The exception's type
+     * tells it that its log is not damaged.
+     */
+    private static void requireLevel(int level) {
+        try {
+            Build.THIS.requireLevel(level, "The cluster");
+        } catch (TidewaterException e) {
+            throw new UnsupportedOperationException(e.getMessage(), e);
         }
     }
 

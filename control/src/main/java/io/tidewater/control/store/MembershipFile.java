@@ -23,7 +23,7 @@ final class MembershipFile {
      * @param folderId that of the first run that joined from this folder
      * @param joinedRunId the last run that has seen itself registered, or 0
      * @param laterRunIds those that have asked since. The controller may have registered one and never reached it
-     * @param featureLevel the highest at which anything in the folder may have been written
+     * @param featureLevel what a build must know to use the folder, from the moment that a raise begins
      */
     record Content(
             long clusterId,
