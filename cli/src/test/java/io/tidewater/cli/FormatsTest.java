@@ -13,20 +13,28 @@ import io.tidewater.core.Build;
 import io.tidewater.core.Since;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Method;
+import io.tidewater.log.replica.LogRecord;
 import io.tidewater.scan.batch.BatchProtocol;
 import io.tidewater.scan.task.Job;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -35,6 +43,8 @@ import org.junit.jupiter.api.Test;
 class FormatsTest {
     /** Records that are stored, or sent inside another's bytes. */
     private static final Map<String, String> RECORDS = Map.ofEntries(
+            Map.entry("backlog copy's label", "scan.worker.CopyFolder$Label"),
+            Map.entry("erasure condition", "spi.lake.ErasureCondition"),
             Map.entry("backup index", "cli.backup.BackupFolder$Index"),
             Map.entry("controller change", "control.state.Change"),
             Map.entry("cluster record", "control.store.ClusterRecord"),
@@ -50,18 +60,37 @@ class FormatsTest {
             Map.entry("piece read", "derived.read.PieceRoute$Shape"),
             Map.entry("api key", "server.auth.ApiKey"));
 
-    /** These are laid out by hand. {@code ReleasedDataTest} fails if one changes without its version. */
-    private static final Map<String, String> VERSIONS = Map.of(
-            "backup", "cli.backup.BackupFolder#FORMAT",
-            "batch", "core.batch.ColumnBatch#VERSION",
-            "greeting", "core.wire.Hello#NODE_VERSION",
-            "log", "log.wal.SegmentHeader#VERSION",
-            "parquet writer", "columns.parquet.Footer#WRITER",
-            "piece", "derived.piece.PieceFile#FORMAT_VERSION",
-            "piece manifest", "derived.store.Manifest#FORMAT",
-            "pointer", "lake.format.Pointer#FORMAT",
-            "token", "core.TokenText#VERSION",
-            "words", "derived.search.Words#RULES_VERSION");
+    /** The codecs of methods that no constant holds. */
+    private static final Map<String, String> CODECS = Map.of(
+            "batched files", "scan.coordinator.ScanSource#FILES",
+            "fan-out calls", "peers.fanout.FanoutProtocol#BUNDLE",
+            "fan-out reply", "peers.fanout.FanoutProtocol#REPLY");
+
+    /** The Java methods that lay out stored bytes by hand. */
+    private static final Map<String, String> LAYOUTS = Map.of(
+            "durable note", "log.replica.DurableNote#encode",
+            "log entry", "log.wal.Segment#descriptor",
+            "log record", "log.replica.LogRecord#head",
+            "log segment", "log.wal.SegmentHeader#encode",
+            "log snapshot", "log.replica.Snapshot#encode",
+            "producer state", "lake.format.StateCodec#encode",
+            "shelf", "log.replica.Shelf#head",
+            "side file", "lake.format.SideFile#wrap");
+
+    /** An earlier build refuses or discards what has a later version. */
+    private static final Map<String, String> VERSIONS = Map.ofEntries(
+            Map.entry("backup", "cli.backup.BackupFolder#FORMAT"),
+            Map.entry("batch", "core.batch.ColumnBatch#VERSION"),
+            Map.entry("greeting", "core.wire.Hello#NODE_VERSION"),
+            Map.entry("log", "log.wal.SegmentHeader#VERSION"),
+            Map.entry("parquet writer", "columns.parquet.Footer#WRITER"),
+            Map.entry("piece manifest", "derived.store.Manifest#FORMAT"),
+            Map.entry("piece", "derived.piece.PieceFile#FORMAT_VERSION"),
+            Map.entry("pointer", "lake.format.Pointer#FORMAT"),
+            Map.entry("resolved manifest", "derived.resolved.ResolvedManifest#FORMAT"),
+            Map.entry("resolved rows", "derived.resolved.PackedRows#VERSION"),
+            Map.entry("token", "core.TokenText#VERSION"),
+            Map.entry("words", "derived.search.Words#RULES_VERSION"));
 
     /** Each node makes its own, so no constant holds it. */
     private static final GroupMethod<BatchProtocol.Request<Job>, BatchProtocol.Task<Long>, BatchProtocol.Response>
@@ -111,12 +140,30 @@ class FormatsTest {
         }
         lines.add(describe(level, BATCH, FormatsTest.class.getDeclaredField("BATCH")));
         for (Map.Entry<String, String> version : VERSIONS.entrySet()) {
-            String[] names = version.getValue().split("#", 2);
-            Field constant = Class.forName("io.tidewater." + names[0]).getDeclaredField(names[1]);
-            constant.setAccessible(true);
+            Field constant = find(version.getValue(), Class::getDeclaredFields);
             lines.add("version of %s: %s".formatted(version.getKey(), constant.get(null)));
         }
+        for (Map.Entry<String, String> codec : CODECS.entrySet()) {
+            Field constant = find(codec.getValue(), Class::getDeclaredFields);
+            Type type = ((ParameterizedType) constant.getGenericType()).getActualTypeArguments()[0];
+            lines.add("codec %s: %s".formatted(codec.getKey(), checksum(level, (Codec<?>) constant.get(null), type)));
+        }
+        for (Map.Entry<String, String> layout : LAYOUTS.entrySet()) {
+            String sum = checksumOfLayout(level, find(layout.getValue(), Class::getDeclaredMethods));
+            lines.add("layout %s: %s".formatted(layout.getKey(), sum));
+        }
         return lines;
+    }
+
+    private static <T extends AccessibleObject & Member> T find(String path, Function<Class<?>, T[]> members)
+            throws ClassNotFoundException {
+        String[] names = path.split("#", 2);
+        List<T> found = Arrays.stream(members.apply(Class.forName("io.tidewater." + names[0])))
+                .filter(member -> member.getName().equals(names[1]))
+                .toList();
+        assertThat(found).as(path).hasSize(1);
+        found.getFirst().setAccessible(true);
+        return found.getFirst();
     }
 
     private static String describe(int level, Object any, Field declared) {
@@ -156,10 +203,31 @@ class FormatsTest {
 
     @SuppressWarnings("unchecked")
     private static String checksum(int level, Codec<?> codec, Type type) {
+        return checksum(level, (samples, out) -> ((Codec<Object>) codec).encode(samples.of(type), out));
+    }
+
+    private static String checksumOfLayout(int level, java.lang.reflect.Method layout) {
+        return checksum(level, (samples, out) -> {
+            Object owner = Modifier.isStatic(layout.getModifiers()) ? null : samples.of(layout.getDeclaringClass());
+            Object[] arguments = Arrays.stream(layout.getGenericParameterTypes())
+                    .map(samples::of)
+                    .toArray();
+            try {
+                switch (layout.invoke(owner, arguments)) {
+                    case byte[] bytes -> out.writeBytes(bytes);
+                    case MemorySegment bytes -> out.writeBytes(bytes.asByteBuffer());
+                    case LogRecord(MemorySegment bytes) -> out.writeBytes(bytes.asByteBuffer());
+                    case Object number -> out.writeInt((Integer) number);
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("No sample of " + layout, e);
+            }
+        });
+    }
+
+    private static String checksum(int level, BiConsumer<Samples, ByteBuf> writer) {
         ByteBuf bytes = Unpooled.buffer();
-        for (int variant = 0; variant < Samples.VARIANTS; variant++) {
-            ((Codec<Object>) codec).encode(new Samples(level, variant, SampleParts.MAKERS).of(type), bytes);
-        }
+        Samples.forEachVariant(level, SampleParts.MAKERS, samples -> writer.accept(samples, bytes));
         CRC32C sum = new CRC32C();
         sum.update(bytes.nioBuffer());
         return "%08x".formatted(sum.getValue());

@@ -15,7 +15,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +26,36 @@ import org.jspecify.annotations.Nullable;
  * fields show. Variants differ in their booleans, nulls, constants and kinds. No value depends on a class's name.
  */
 final class Samples {
-    static final int VARIANTS = 32;
+    private static final int MIN_VARIANTS = 32;
 
     private final int level;
     private final int variant;
+    private final Random random;
+    private final Map<Object, Boolean> chosen;
     private final Map<Class<?>, Function<Samples, Object>> makers;
     private final Deque<Class<?>> enclosing = new ArrayDeque<>();
     private int count;
 
-    /** @param makers for the types that are no records, or whose parts must agree */
-    Samples(int level, int variant, Map<Class<?>, Function<Samples, Object>> makers) {
+    private Samples(
+            int level, int variant, Map<Class<?>, Function<Samples, Object>> makers, Map<Object, Boolean> chosen) {
+        this.chosen = chosen;
         this.level = level;
         this.variant = variant;
+        // Its numbers are the same on every JDK. Seeds that are close would make the same first choice.
+        this.random = new Random(variant * 0x9E3779B97F4A7C15L);
         this.makers = makers;
+    }
+
+    /**
+     * Goes on until every constant and kind that has come up has been chosen.
+     *
+     * @param makers for the types that are no records, or whose parts must agree
+     */
+    static void forEachVariant(int level, Map<Class<?>, Function<Samples, Object>> makers, Consumer<Samples> action) {
+        Map<Object, Boolean> chosen = new HashMap<>();
+        for (int variant = 0; variant < MIN_VARIANTS || chosen.containsValue(false); variant++) {
+            action.accept(new Samples(level, variant, makers, chosen));
+        }
     }
 
     static boolean isAt(int level, AnnotatedElement part) {
@@ -45,7 +64,9 @@ final class Samples {
     }
 
     <T> T oneOf(List<T> choices) {
-        return choices.get((variant + count++) % choices.size());
+        T choice = choices.get(random.nextInt(choices.size()));
+        choices.forEach(any -> chosen.merge(any, any.equals(choice), Boolean::logicalOr));
+        return choice;
     }
 
     <T> T of(Class<T> type) {
@@ -77,8 +98,11 @@ final class Samples {
             return Map.of(make(arguments[0], variables), make(arguments[1], variables));
         }
         if (raw.isArray()) {
-            Object array = Array.newInstance(raw.componentType(), 1);
-            Array.set(array, 0, make(raw.componentType(), variables));
+            // A producer's batches come in threes.
+            Object array = Array.newInstance(raw.componentType(), 3);
+            for (int index = 0; index < 3; index++) {
+                Array.set(array, index, make(raw.componentType(), variables));
+            }
             return array;
         }
         if (raw.isEnum()) {
