@@ -23,10 +23,20 @@ A node that is down counts by its last registration, as in Kafka. Leaving it out
 | Samples written by hand | There are over 80 methods, and a new one would have none |
 | Frames recorded from a running cluster | Reasoned only. Rare messages, such as a recovery's, would be missing |
 | A checksum of each codec's bytecode | Reasoned only. Every renaming would change it, and people would learn to record it again |
-| **Samples made by reflection, 32 of each type** | It finds every method that is a constant. Ten types need a sample by hand |
+| **Samples made by reflection, at least 32 of each type** | It finds every method that is a constant. Ten types need a sample by hand |
 
-It does not see inside parts that travel as plain bytes, such as a mirror's rows, or the files' entries in a batched read. Stored files that are laid out by hand are covered by their version numbers and the releases' archives.
+An independent tester (a model) planted 13 changes, aimed at gaps that it had found by reading, and the first version noticed 3. Its choices all followed one counter, so 4 of 135 kinds and constants never came up.
+It lacked the fan-out's envelope, which no method's constant holds. And it left layouts by hand to the releases' archives, which only show that a later build reads an earlier one's bytes, not the reverse.
+Now sampling goes on until every choice has been made, and the main layouts are sampled too: it notices all 13. A fixed 2,048 samples also reached every choice, at five times the CPU.
 
-Nothing is marked with a later level yet. So the raise has run only to a level 6 that equals 5, and a real change under a level has never been tried.
+It still does not see inside parts that travel as plain bytes, such as a mirror's rows, nor the bodies of shelves, index pages and pieces.
 
-**A wrong guess.** A test of a slow store then failed on a busy machine, and we blamed elections under load. It failed every time: its store delayed each call, and reading the record now also asked for the record's location.
+## Trying a real later build
+
+The tester made a build with a level 6 that adds a method, and a field to five stored records. [The runs](fault-checker.md#independent-checks-of-the-feature-level-and-the-faster-write-path) found one bug.
+
+A raise was asked for while the store was down, so it waited, and `system.nodes` still showed level 5. All nodes then went back to the earlier build. Their folders did not name the raise, so they started.
+Each voter met the raise in its log, took the refusal for damage, and set the log aside. Back on the later build, the cluster waited for those logs or for `discard-logs`.
+
+Now a folder names the level from the moment that the raise begins. And a voter keeps a log of a later level, also one with kinds that it cannot parse.
+The first alone would leave out a node that died between logging the raise and noting it. Such a voter's `voting_waits_for` can still blame its disk; its log and `waiting_for` name the level.

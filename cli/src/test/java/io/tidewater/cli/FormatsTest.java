@@ -56,6 +56,7 @@ class FormatsTest {
             Map.entry("saved version", "lake.catalog.SavedVersion$Content"),
             Map.entry("loans", "lake.format.Loans"),
             Map.entry("pointer", "lake.format.Pointer"),
+            Map.entry("publication", "lake.format.Publication"),
             Map.entry("root", "lake.format.Root"),
             Map.entry("piece read", "derived.read.PieceRoute$Shape"),
             Map.entry("api key", "server.auth.ApiKey"));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,7 @@ final class Samples {
             case "long", "Long", "Object" -> (long) next;
             case "float" -> next + 0.5f;
             case "double", "Double" -> next + 0.5;
+            case "UUID" -> new UUID(next, -next);
             case "String" -> "text" + next;
             default -> throw new IllegalStateException("No sample of %s in %s".formatted(type, enclosing.peek()));
         };
