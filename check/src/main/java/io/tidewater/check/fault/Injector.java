@@ -176,7 +176,7 @@ public final class Injector {
     }
 
     private void stopForBuild(String node, boolean isOther) {
-        announce(FaultKind.RESTART, node + (isOther ? " on the other build" : " on the first build"));
+        events.accept(new Event.Fault(isOther ? "restart on other build" : "restart on first build", node, false));
         stopped.add(node);
         testbed.stop(node);
         testbed.useOtherBuild(node, isOther);

@@ -348,7 +348,7 @@ public sealed interface Event {
     record Fault(String name, String detail, boolean abrupt) implements Event {
         /** Whether it is an operator's routine change to the node that {@code detail} names. */
         public boolean planned() {
-            return name.equals("restart") || name.equals("drain") || name.equals("replace");
+            return name.startsWith("restart") || name.equals("drain") || name.equals("replace");
         }
     }
 
