@@ -212,3 +212,20 @@ during the pause still passed, in 24 tries of 24 that were queued there. Closing
 
 Four bugs were planted in how a read of pieces goes on after a node's death. `DerivedLifecycleTest` missed one, which read the dead node's whole share again, because the node
 always died inside its first piece. It now dies inside its second, and all four are caught. `DerivedFaultsTest` caught a planted search that ignored the cut.
+
+## Independent checks of the feature level and the faster write path
+
+An independent tester (a model) read the changes to the log, seals, commits and backlog copies, and ran these on a shared machine with a load of about 120 on 32 cores. No node warmed up.
+The later build had [a real level 6](feature-level.md#trying-a-real-later-build). Under the Java load, 24 producers at all three levels each read back their count and sum after every batch.
+
+| Run | Calls | Result |
+|---|---|---|
+| `check --tight`, 5 nodes, seed 7101, 300 s. Recoveries were slow, so it drew only 5 kinds of fault | 197,407 | No violation |
+| 9 nodes to the later build and back as the manual says, under the Java load | 51,126 | None failed or was wrong. The slowest took 1.9 s |
+| `check --faults rolling-upgrade`, 9 nodes, seed 7102 | 64,440 | It stalled before any fault. Views advanced at 70 to 80% of the write rate, and their steps were waiting for the engine, which has a low priority |
+| The same at a fifth of the load, which took all 9 to the later build | 70,849 | 158 violations, all the checker's mistake: it did not recognise the restarting node, and blamed that node's own refusals. With the name corrected, the same history has none |
+| A raise during a store outage, with the controller's leader killed, under the Java load. Then the earlier build on its own, an empty and an old folder, in a restore and on a backup | 63,934 | None failed or was wrong, and the earlier build was always refused |
+| A restore by the later build, a return to the earlier one, and a raise whose leader dies | | The restore kept level 5, and the raise was finished |
+| A raise during an outage, and then all nodes on the earlier build | | [Every voter set its log aside](feature-level.md#trying-a-real-later-build) |
+| Backlog copies after all nodes were killed, with flipped bits, and left over in a restore | | Every answer right |
+| Backlog copies put into older snapshots of all three disks, during an outage | | Wrong rows. The controller had gone back too, so positions were given again in the same history, and a copy is not compared with the log's bytes. That is beyond the faults that are promised, and is left |
