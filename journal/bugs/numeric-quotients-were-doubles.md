@@ -77,3 +77,26 @@ A string among the choices was even rounded: `coalesce(price, '1.234567')`. 30 o
 | **Keep the DECIMAL, and derive each row's scale as an integer where it shows** | `MixedScales`. A sum gains one `max`. Not timed |
 
 Where that integer cannot be carried, the type's scale is still an upper bound. A quotient is computed at both ends and refused only if they differ, which takes a scale of over 16 or a very large value.
+
+### What a second comparison found
+
+1,514 generated report statements, 260 of them with parameters, went to PostgreSQL 18 and to the port before and after `MixedScales`. Probes by hand followed the differences.
+
+| Finding | Cause | Now |
+|---|---|---|
+| `price + $1` with an untyped `'3.3'` gave -0.03000000000000025. It is older than `MixedScales` | Only `*` and `/` kept an untyped operand from DuckDB, which adds it as a DOUBLE | `+` and `-` take the same path, a Java call for each row. Not timed |
+| The text of a `numeric(4,4)` was `.1250` | DuckDB's spelling | It goes through `pg_numeric` |
+| `coalesce(price, 0)` could not be inserted into a text column | The scale was dropped before every store | It is kept for text |
+| `max(price) OVER (ORDER BY coalesce(price, 0))` had no text | Keys and filters counted as values | Only arguments do |
+| A view's `coalesce(price, 0)` was listed as `DECIMAL(38,24)` | Its SELECT was described as a result | It is described as it is read |
+
+Results called `pg_numeric` twice for each value. Without a parameter, the DECIMAL's text is now cut in DuckDB. Seconds for a million rows, the best of three on a busy machine:
+
+| Items | Before `MixedScales` | With `pg_numeric` | Cut |
+|---|---|---|---|
+| `id, p`, which shows the noise | 0.31 | 0.17 | 0.28 |
+| `id, coalesce(p, 0)` | 0.35 | 1.03 | 0.46 |
+| `coalesce(p, 0)::text` | 0.18 | 0.76 | 0.44 |
+| `coalesce(p, 0) * (1 - coalesce(r, 0)), greatest(p, 0)` | 0.39 | 2.02 | 0.89 |
+
+Still open: the last zeros in the text of a choice that is added to a `numeric` parameter, of a number in JSON, and of a tie in `greatest` with a quotient.

@@ -114,6 +114,50 @@ class PostgresValuesTest extends PostgresFixture {
     }
 
     @Test
+    void aChoiceAmongDecimalsIsStoredAsText() throws SQLException {
+        run("CREATE TABLE labels (label TEXT) WITH (partitions = 1)");
+        run("INSERT INTO labels SELECT coalesce(price, 0) FROM (VALUES (1.50), (NULL)) q(price)");
+        assertThat(run("SELECT label FROM labels ORDER BY 1")).containsExactly("0", "1.50");
+    }
+
+    @Test
+    void aViewOfAChoiceIsDescribedAsItIsRead() throws SQLException {
+        run("CREATE TABLE offers (price NUMERIC(12,2)) WITH (partitions = 1)");
+        run("CREATE VIEW priced AS SELECT coalesce(price, 0) AS amount FROM offers");
+        assertThat(run("DESCRIBE priced").getFirst()).startsWith("amount|DECIMAL(12,2)");
+    }
+
+    @Test
+    void aChoiceAmongTheKeysLeavesTheScaleOfTheValue() throws SQLException {
+        assertThat(run("SELECT (max(price) OVER (ORDER BY coalesce(price, 0)))::text FROM (VALUES (1.50)) q(price)"))
+                .containsExactly("1.50");
+    }
+
+    @Test
+    void aParameterWithoutATypeIsAddedExactly() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement(
+                "SELECT price + ?, (price - '-3.3')::text FROM (VALUES (-3.33)) q(price)")) {
+            select.setObject(1, "3.3", Types.OTHER);
+            assertThat(rows(select.executeQuery())).containsExactly("-0.03|-0.03");
+        }
+    }
+
+    /** PostgreSQL gives 1.5 and 10.50. */
+    @Test
+    void expectedFailureTheTextOfANumericHasOtherZerosBesideAParameterOrInJson() throws SQLException {
+        try (PreparedStatement select = connection.prepareStatement(
+                "SELECT (coalesce(price, 0) + ?)::text, to_json(10.50)::text FROM (SELECT NULL::numeric(10,2) AS price) q")) {
+            select.setBigDecimal(1, new BigDecimal("1.5"));
+            assertThat(rows(select.executeQuery())).containsExactly("1.50|10.5");
+        }
+    }
+
+    @Test
+    void theTextOfAFractionStartsWithZero() throws SQLException {
+        assertThat(run("SELECT 0.125::numeric(4,4)::text")).containsExactly("0.1250");
+    }
+
+    @Test
     void aChoiceAmongDecimalsKeepsTheChosenScale() throws SQLException {
         try (PreparedStatement select = connection.prepareStatement(
                 "SELECT coalesce(price, 0)::text, coalesce(price, 7) / 3 FROM (SELECT NULL::numeric(38,18) AS price) q")) {

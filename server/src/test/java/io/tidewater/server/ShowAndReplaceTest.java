@@ -59,6 +59,22 @@ class ShowAndReplaceTest extends PostgresFixture {
         run("DROP TABLE late");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", ";\n"})
+    void aShownViewKeepsItsDialectInAScript(String end) throws SQLException {
+        run("CREATE TABLE IF NOT EXISTS seven (n INT) WITH (partitions = 1); INSERT INTO seven VALUES (7)");
+        run("CREATE OR REPLACE VIEW half AS SELECT max(n)::int / 2 AS h FROM seven");
+        String shown = run("SHOW CREATE VIEW half").getFirst();
+        run("DROP VIEW half");
+        try (var client = cluster.client().build();
+                var _ = client.query(shown)) {
+            assertThat(run("FROM half")).containsExactly("3");
+        }
+        run("DROP VIEW half; SET tidewater.dialect = 'duckdb'");
+        run(shown + end);
+        assertThat(run("FROM half")).containsExactly("3");
+    }
+
     @Test
     void aViewIsReplacedOnEveryNodeAndOutlivesItsOldTable() throws SQLException {
         run("CREATE TABLE blue (n INT) WITH (partitions = 1); CREATE TABLE green (n INT) WITH (partitions = 1)");

@@ -18,6 +18,15 @@ public enum SqlDialect {
         return sql.endsWith(POSTGRES.mark) ? POSTGRES : DUCKDB;
     }
 
+    /** The statement without any semicolon or white space that a script has after the comment that names its dialect. */
+    public static String trimmed(String sql) {
+        int end = sql.length();
+        while (end > 0 && (sql.charAt(end - 1) == ';' || Character.isWhitespace(sql.charAt(end - 1)))) {
+            end--;
+        }
+        return sql.startsWith(POSTGRES.mark, end - POSTGRES.mark.length()) ? sql.substring(0, end) : sql;
+    }
+
     /** The statement without the comment that names its dialect. */
     public static String unmarked(String sql) {
         return sql.substring(0, sql.length() - of(sql).mark.length());

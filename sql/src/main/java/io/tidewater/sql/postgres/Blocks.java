@@ -95,7 +95,7 @@ final class Blocks {
             return block.query();
         }
         boolean hasStars = block.items().stream().anyMatch(item -> hasStar(item.expr()));
-        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms, true);
+        Query source = hasStars ? block.query() : ShownNumerics.of(block.query(), block.items(), terms, types);
         List<Item> items = new ArrayList<>();
         for (Column column : block.columns().list()) {
             Term value = column.value().referredToAs(new Expr.Positional(items.size() + 1), true);

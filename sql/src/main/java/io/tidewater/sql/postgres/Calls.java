@@ -137,8 +137,10 @@ final class Calls {
     /** An aggregate or a window function. {@code placed} puts a call in its place, over the same rows. */
     private Term summary(Expr.Call call, Function<Expr.Call, Expr> placed, List<Term> operands) {
         Function<String, Term> named = name -> terms.over(
-                placed.apply(new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),
-                operands);
+                        placed.apply(
+                                new Expr.Call(name, call.arguments(), call.distinct(), call.orderBy(), call.filter())),
+                        operands)
+                .mixedIf(() -> valuesOf(call, operands).stream().anyMatch(Term::hasMixedScales));
         Term own = named.apply(call.name());
         if (call.arguments().size() == 3 && List.of("lag", "lead").contains(call.name())) {
             // DuckDB casts the default to the value's type.
@@ -184,6 +186,12 @@ final class Calls {
                         "CASE WHEN $2 <> 0 THEN coalesce($1, CAST('NaN' AS DOUBLE)) END", own, named.apply("regr_sxx"));
             default -> withKindOf(call, own, operands);
         };
+    }
+
+    /** Without the keys and the filter, which only choose rows. WITHIN GROUP takes its values from its keys. */
+    private static List<Term> valuesOf(Expr.Call call, List<Term> operands) {
+        boolean isOrderedSet = call.name().equals("mode") || call.name().startsWith("quantile");
+        return isOrderedSet ? operands : operands.subList(0, call.arguments().size());
     }
 
     /** The value is the same in both, but its type may not be. */
@@ -247,20 +255,18 @@ final class Calls {
         };
     }
 
-    /** DuckDB takes the remainder of wide decimals as a DOUBLE, and cannot multiply by a string. */
+    /** DuckDB takes the remainder of wide decimals as a DOUBLE, adds a string as one, and cannot multiply by a string. */
     private boolean fitsDecimal(Expr.Call call, Term left, Term right) {
+        boolean areTyped = left.kind() != Kind.UNKNOWN && right.kind() != Kind.UNKNOWN;
         return !left.isPadded()
                 && !right.isPadded()
                 && switch (call.name()) {
-                    case "*" ->
-                        left.kind() != Kind.UNKNOWN
-                                && right.kind() != Kind.UNKNOWN
-                                && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
+                    case "*" -> areTyped && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
                     case "%", "mod" ->
                         !left.sqlType().equals(Term.NO_TYPE)
                                 && !right.sqlType().equals(Term.NO_TYPE)
                                 && !call(call, List.of(left, right)).sqlType().equals("DOUBLE");
-                    default -> true;
+                    default -> areTyped;
                 };
     }
 

@@ -79,7 +79,8 @@ final class Conversions {
         boolean isFloating = value.kind() == Kind.FLOAT4
                 || value.kind() == Kind.FLOAT8
                 || value.isPadded()
-                || value.hasMixedScales();
+                || value.hasMixedScales()
+                || (value.kind() == Kind.NUMERIC && Kind.of(type) == Kind.TEXT);
         return switch (isFloating ? Kind.of(type) : Kind.OTHER) {
             case INT4, INT8 -> whole(value);
             case FLOAT4, FLOAT8 -> value.orDigits();
@@ -149,7 +150,8 @@ final class Conversions {
             case FLOAT8 -> terms.fill("pg_text(CAST($1 AS DOUBLE))", value);
             case BYTEA -> terms.fill("'\\x' || lower(hex($1))", value);
             case INTERVAL -> terms.fill("pg_interval_text(CAST($1 AS TEXT))", value);
-            case NUMERIC -> value.isPadded() || value.hasMixedScales() ? numerics.text(value) : value;
+            case NUMERIC ->
+                value.isPadded() || value.hasMixedScales() || lacksLeadingZero(value) ? numerics.text(value) : value;
             case ARRAY -> throw SqlErrors.notAsInPostgres("An array as text", "use array_to_string");
             case OTHER -> {
                 if (value.sqlType().isEmpty() || value.sqlType().matches("(STRUCT|TUPLE).*")) {
@@ -254,6 +256,11 @@ final class Conversions {
         return value.sqlType().startsWith("DECIMAL")
                 ? decimalOf(value).precision() - scaleOf(value)
                 : value.kind() == Kind.INT4 ? 10 : value.kind() == Kind.INT8 ? 19 : 38;
+    }
+
+    /** DuckDB writes {@code .5} for a DECIMAL that has no digits before its point. */
+    static boolean lacksLeadingZero(Term value) {
+        return value.sqlType().startsWith("DECIMAL(") && wholeDigitsOf(value) == 0;
     }
 
     private boolean isText(Term value) {

@@ -61,10 +61,22 @@ final class Numerics {
                 : terms.cast(value, "TEXT");
         if (value.hasMixedScales()) {
             return value.scale()
-                    .map(scale -> compute("rescale", text, digits(scale)))
+                    .map(scale -> isCutFromDecimal(value)
+                            ? terms.fill(
+                                            "rtrim(left($1 || ' ', least($2 - $3, 0) - 1), '.')",
+                                            text,
+                                            scale,
+                                            terms.literal(Expr.Literal.of(Conversions.scaleOf(value))))
+                                    .withType("TEXT")
+                            : compute("rescale", text, digits(scale)))
                     .orElseGet(() -> compute("at most", text, 0));
         }
         return value.isPadded() ? compute("unpad", text, 0) : text;
+    }
+
+    /** Whether its text is its DECIMAL's without some last zeros, which DuckDB cuts off far faster than {@code pg_numeric}. */
+    private static boolean isCutFromDecimal(Term value) {
+        return value.scale().isPresent() && !value.hasOpenScale() && !Conversions.lacksLeadingZero(value);
     }
 
     Term scale(Term value) {
@@ -87,12 +99,12 @@ final class Numerics {
 
     /** For a result, which fails unless its value is PostgreSQL's. */
     Term shown(Term value) {
-        return compute("shown", digits(value), 0);
+        return isCutFromDecimal(value) ? digits(value) : compute("shown", digits(value), 0);
     }
 
     /** For a cast to text, which fails unless its scale is PostgreSQL's too. */
     Term text(Term value) {
-        return compute("text", digits(value), 0);
+        return isCutFromDecimal(value) ? digits(value) : compute("text", digits(value), 0);
     }
 
     Term ofFloat(Term printed) {

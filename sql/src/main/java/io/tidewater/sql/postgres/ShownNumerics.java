@@ -17,13 +17,14 @@ import java.util.function.Predicate;
 final class ShownNumerics {
     private ShownNumerics() {}
 
-    /** {@code values} are those of the translated query's items. */
-    static Query of(Query query, List<Term> values, Terms terms, boolean isStored) {
+    /** {@code values} are those of the translated query's items. {@code targets} are the types that store them, or none for a result. */
+    static Query of(Query query, List<Term> values, Terms terms, List<String> targets) {
         if (!(query.body() instanceof Select select)
                 || select.distinctOn() != null
                 || select.groupBy().all()) {
             return query;
         }
+        boolean isStored = !targets.isEmpty();
         Numerics numerics = new Numerics(terms);
         List<Item> items = new ArrayList<>(select.items());
         List<Order> keys = new ArrayList<>(query.orderBy());
@@ -41,7 +42,8 @@ final class ShownNumerics {
                     && Identifiers.same(label, path.getFirst());
             Predicate<Order> isKey = key -> isLabel.test(key.value())
                     || Exprs.ordinal(key.value(), items.size()).orElse(-1) == place;
-            if ((value.digits() == null && (isStored || value.scale().isEmpty()))
+            boolean showsScale = !isStored || Kind.of(targets.get(index)) == Kind.TEXT;
+            if ((value.digits() == null && (!showsScale || value.scale().isEmpty()))
                     || value.traits().isVolatile()
                     || isUsed(select, index, isLabel)
                     || keys.stream()

@@ -88,7 +88,7 @@ public final class Translator {
             block = blocks.translate(query, null);
         }
         Query translated = targets.isEmpty() && catalog.isShown()
-                ? ShownNumerics.of(block.query(), block.items(), terms, false)
+                ? ShownNumerics.of(block.query(), block.items(), terms, targets)
                 : blocks.beforeStoring(block, targets);
         if (terms.lacksType()) {
             catalog.requireValid(translated);

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.PrimaryKey;
@@ -75,7 +76,10 @@ final class CatalogTables {
                 describe(views.compile(entry.table(), entry.view(), deadline).columns());
             case PLAIN_VIEW ->
                 describe(selects.get()
-                        .describe(selects.get().parse(entry.plainView().sql(), 0, deadline), access, deadline)
+                        .describe(
+                                selects.get().parse("FROM " + Identifiers.quote(entry.name()), 0, deadline),
+                                access,
+                                deadline)
                         .columns());
             case INDEX -> List.of();
         };

@@ -66,7 +66,7 @@ public final class StatementParser {
     private Statement statement() {
         String keyword = words.peek().kind() == Kind.WORD ? words.peek().value() : "";
         if (CHANGES.contains(keyword)) {
-            return new Statement.Change(words.rest(), keyword);
+            return new Statement.Change(keyword.equals("create") ? words.restWithDialect() : words.rest(), keyword);
         }
         if (words.accept("select set_config (", "select pg_catalog . set_config (")) {
             return setConfig();

@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.statement;
 import io.tidewater.server.postgres.statement.Lexeme.Kind;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -90,6 +91,16 @@ final class Words {
         int start = peek().start();
         next = lexemes.size() - 1;
         return new Statement.Sql(source, start, lexemes.get(next - 1).end());
+    }
+
+    /** Like {@link #rest}, but with a last comment that names the dialect, as SHOW CREATE writes it. */
+    Statement.Sql restWithDialect() {
+        int start = peek().start();
+        Statement.Sql bare = rest();
+        String whole = SqlDialect.trimmed(source.substring(start, peek().start()));
+        return SqlDialect.of(whole) == SqlDialect.POSTGRES
+                ? new Statement.Sql(source, start, start + whole.length())
+                : bare;
     }
 
     /** What stands before the parenthesis that closes the one just taken. */
