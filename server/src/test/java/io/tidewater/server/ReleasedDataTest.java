@@ -46,7 +46,9 @@ class ReleasedDataTest {
         "0.3.0, true",
         "0.3.0, false",
         "0.4.0, true",
-        "0.4.0, false"
+        "0.4.0, false",
+        "level-5, true",
+        "level-5, false"
     })
     void tablesViewsIndexesProducersAndTokensAreAllThere(String release, boolean withDisks) throws IOException {
         Path archive = ARCHIVES.resolve(release + ".zip");
