@@ -46,6 +46,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
 | Hubs | Under overload, hedges to followers and other hubs multiply and rounds stop; they need a budget. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Seen at 12M rows/s; reading |
 | Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
+| 300 nodes | An untouched node was declared down once in each five minutes. Searches take 4 s as a zone returns. Aggregates scan 26M rows a second, and second copies move 100 MB | Two runs |
 | ERASE | It could make only the pieces in its footprint again, and keep mirrors and the Iceberg catalog while it is pending. Neither it nor `published` is in a simulation, and `check` lacks `published` | Reading |
 | Keys | A scattered backfill's cost to the resolver grows with the square of its size. One node writes all position deletes | Reading |
 | Lake | One pair of runs merged as many rows with the backfill's wait as without. Five minutes should decide whether it stays | Seen once |

@@ -16,5 +16,5 @@ footprint. If no erased row has a time, as in a table without a time column, the
 
 ## Fix
 
-Both ask `Footprint.mayMeet`. Storing all times for such a footprint would also do, but then reads of earlier cuts with a bound on the time would expire for nothing, and there would still be two tests.
+Both ask `Footprints.mayMeet`. Storing all times for such a footprint would also do, but then reads of earlier cuts with a bound on the time would expire for nothing, and there would still be two tests.
 `ErasureTest` has the case with a primary key, with a DELETE alone, and with null times.

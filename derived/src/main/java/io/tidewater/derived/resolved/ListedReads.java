@@ -27,6 +27,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.Footprints;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.Erasure;
@@ -219,7 +220,7 @@ public final class ListedReads implements DeadLists {
         // The lists and their partial rows count erased rows until the files have been rewritten.
         if (table.erasures().pending().stream()
                 .map(Erasure::footprint)
-                .anyMatch(erased -> erased.mayMeet(table, erased.rows(), filters))) {
+                .anyMatch(erased -> Footprints.mayMeet(erased, table, erased.rows(), filters))) {
             return null;
         }
         Deadline patience = deadline.atMostMillis(deadline.remainingMillis() / 2);

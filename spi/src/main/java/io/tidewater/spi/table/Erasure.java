@@ -1,8 +1,6 @@
 package io.tidewater.spi.table;
 
 import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.lake.ColumnFilter;
-import java.util.List;
 
 /**
  * One ERASE whose rows may still be in files. Its condition can hold personal data, so that lies in an object of its own,
@@ -20,12 +18,6 @@ public record Erasure(String conditionKey, int conditionBytes, int checksum, Foo
      *     If none of the rows has a time, the first is after the last
      */
     public record Footprint(int schemaVersion, PositionRanges rows, long firstTime, long lastTime) {
-        /** Whether a read of these positions may want one of its rows. Only a filter on the time rules out rows without one. */
-        public boolean mayMeet(TableDefinition table, PositionRanges wanted, List<ColumnFilter> filters) {
-            ColumnFilter times = new ColumnFilter(table.timeFieldId(), firstTime, lastTime, List.of());
-            return !rows.intersect(wanted).isEmpty() && filters.stream().noneMatch(times::excludes);
-        }
-
         /** One that covers both. */
         Footprint plus(Footprint later) {
             PositionRanges both = rows.plus(later.rows.minus(rows));

@@ -21,6 +21,7 @@ import io.tidewater.scan.task.TableRead;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ErasureCondition;
+import io.tidewater.spi.lake.Footprints;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.Erasures;
@@ -230,7 +231,8 @@ public final class Unerased implements Scans, Views, Searches {
         int known = latestKnownBy(at, table);
         if (table.erasures()
                 .allFootprints()
-                .anyMatch(erased -> erased.schemaVersion() > known && erased.mayMeet(table, wanted, filters))) {
+                .anyMatch(erased ->
+                        erased.schemaVersion() > known && Footprints.mayMeet(erased, table, wanted, filters))) {
             throw new TidewaterException(
                     ErrorCode.CUT_EXPIRED,
                     "Rows of %s that this cut had may have been erased since. To read its other rows, ask for 'without_erased'"
@@ -262,7 +264,7 @@ public final class Unerased implements Scans, Views, Searches {
         }
         PositionRanges wanted = only == null ? PositionRanges.upTo(cut.positions()) : only;
         return table.pending.stream()
-                .filter(erasure -> erasure.footprint().mayMeet(table.newest, wanted, filters))
+                .filter(erasure -> Footprints.mayMeet(erasure.footprint(), table.newest, wanted, filters))
                 .map(erasure -> catalog.conditionOf(erasure, deadline))
                 .filter(condition -> condition.filters().stream()
                         .noneMatch(own -> filters.stream().anyMatch(own::excludes)))
