@@ -67,7 +67,7 @@ class ShowAndReplaceTest extends PostgresFixture {
         String shown = run("SHOW CREATE VIEW half").getFirst();
         run("DROP VIEW half");
         try (var client = cluster.client().build();
-                var _ = client.query(shown)) {
+                var _ = client.query(shown + end)) {
             assertThat(run("FROM half")).containsExactly("3");
         }
         run("DROP VIEW half; SET tidewater.dialect = 'duckdb'");

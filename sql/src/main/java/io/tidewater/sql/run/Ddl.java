@@ -12,6 +12,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasures;
@@ -279,15 +280,16 @@ final class Ddl {
     }
 
     private void createView(Command.CreateView create, RunningQuery query) {
-        String tableName = CommandParser.tableName(
-                ViewCompiler.tableOf(parser.parse(query.sql(), create.start(), query.deadline()))
+        String statement = SqlDialect.trimmed(query.sql());
+        String tableName =
+                CommandParser.tableName(ViewCompiler.tableOf(parser.parse(statement, create.start(), query.deadline()))
                         .path());
         TableDefinition table = table(tableName, query);
         if (isFree(create.name(), create.ifNotExists(), ObjectKind.VIEW)) {
             ViewDefinition view = new ViewDefinition(
                     newId(),
                     create.name(),
-                    query.sql().substring(create.start()).strip(),
+                    statement.substring(create.start()).strip(),
                     table.schema().version());
             views.compile(table, view, query.deadline());
             replace(Definitions.addView(table, view), query);
@@ -295,7 +297,8 @@ final class Ddl {
     }
 
     private void createPlainView(Command.CreateView create, RunningQuery query) {
-        ParsedSelect select = selects.parse(query.sql(), create.start(), query.deadline());
+        String statement = SqlDialect.trimmed(query.sql());
+        ParsedSelect select = selects.parse(statement, create.start(), query.deadline());
         List<String> sources = select.references().values().stream()
                 .filter(path -> !SystemTables.isNamedBy(path))
                 .map(path -> CommandParser.tableName(path).toLowerCase(Locale.ROOT))
@@ -321,7 +324,7 @@ final class Ddl {
             if (leadTo(sources, create.name(), new HashSet<>())) {
                 throw SqlErrors.invalid("The view %s would read itself", create.name());
             }
-            String sql = query.sql().substring(create.start()).strip();
+            String sql = statement.substring(create.start()).strip();
             // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
             old.ifPresentOrElse(
