@@ -47,6 +47,10 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | Hubs | Under overload, hedges to followers and other hubs multiply and rounds stop; they need a budget. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Seen at 12M rows/s; reading |
 | Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
 | 300 nodes | An untouched node was declared down once in each five minutes. Searches take 4 s as a zone returns. Aggregates scan 26M rows a second, and second copies move 100 MB | Two runs |
+| Reads | A spare node's catalog can be 4 s old. A `stale_ok` read normally gets a newer one while it waits for a lost partition, but only by timing | Reading |
+| Reads | Under `check --tight --producers 1500 --rate 1500` on 8 busy cores, the median lookup took 0.6 s with 0.4.0 and 3.1 s with this release, which stalled. Another such run left five batches unsettled. Compare them on idle cores | One run each, under different load |
+| Keys | A read that meets a damaged list of dead rows gets `UNAVAILABLE` until the resolver's next sweep. When a list's file was removed behind the stand-in store, scans timed out for minutes | Seen |
+| Tests | The log's simulation finds `failed-block-acknowledged` only at seed 2,017. Growth of roles by CPU has run only in simulation, and the benchmark's verdict on a growing durable lag has no test | Planted bugs; reading |
 | ERASE | It could make only the pieces in its footprint again, and keep mirrors and the Iceberg catalog while it is pending. Neither it nor `published` is in a simulation, and `check` lacks `published` | Reading |
 | Keys | A scattered backfill's cost to the resolver grows with the square of its size. One node writes all position deletes | Reading |
 | Lake | One pair of runs merged as many rows with the backfill's wait as without. Five minutes should decide whether it stays | Seen once |

@@ -20,7 +20,7 @@ class RoundsTest {
 
     @Test
     void aRoundEndsWithEveryRowThatWasReplicatedBeforeItOnce() {
-        for (long seed = 0; seed < Long.getLong("sim.seeds", 150); seed++) {
+        for (long seed = 0; seed < Long.getLong("sim.seeds", 300); seed++) {
             assertThat(new HubSimulation(seed, 6, true).run(2_000).provedRounds)
                     .as("rounds with seed %d", seed)
                     .isGreaterThan(20);

@@ -3,6 +3,7 @@ package io.tidewater.spi.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,21 @@ class MemoryPlanTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> plan(360, "0").checkFits(1024 * MIB))
                 .withMessageEndingWith("Raise node.memory");
+    }
+
+    @Test
+    void expectedFailureOfAHeapThatPassesWithoutRoomForDeadRows() {
+        long node = 4096 * MIB;
+        long heap = node / 8 * 3;
+        long mayBeKept = Arrays.stream(MemoryShare.values())
+                .filter(share -> share.place() == MemoryShare.Place.HEAP
+                        || share == MemoryShare.RESOLVERS
+                        || share == MemoryShare.DELETION_VECTORS)
+                .mapToLong(share -> share.of(node))
+                .sum();
+
+        plan(4096, "0").checkFits(heap);
+        assertThat(mayBeKept).isGreaterThan(heap);
     }
 
     private static MemoryPlan plan(long mebibytes, String sql) {
