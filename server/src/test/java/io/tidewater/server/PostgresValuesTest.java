@@ -142,14 +142,19 @@ class PostgresValuesTest extends PostgresFixture {
         }
     }
 
-    /** PostgreSQL gives 1.5 and 10.50. */
     @Test
-    void expectedFailureTheTextOfANumericHasOtherZerosBesideAParameterOrInJson() throws SQLException {
+    void aChoiceKeepsItsScaleBesideAParameter() throws SQLException {
         try (PreparedStatement select = connection.prepareStatement(
-                "SELECT (coalesce(price, 0) + ?)::text, to_json(10.50)::text FROM (SELECT NULL::numeric(10,2) AS price) q")) {
+                "SELECT (coalesce(price, 0) + ?)::text FROM (SELECT NULL::numeric(10,2) AS price) q")) {
             select.setBigDecimal(1, new BigDecimal("1.5"));
-            assertThat(rows(select.executeQuery())).containsExactly("1.50|10.5");
+            assertThat(rows(select.executeQuery())).containsExactly("1.5");
         }
+    }
+
+    /** PostgreSQL gives 10.50. */
+    @Test
+    void expectedFailureANumericInJsonLosesItsLastZeros() throws SQLException {
+        assertThat(run("SELECT to_json(10.50)::text")).containsExactly("10.5");
     }
 
     @Test

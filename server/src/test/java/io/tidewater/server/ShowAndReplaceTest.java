@@ -2,10 +2,14 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +77,23 @@ class ShowAndReplaceTest extends PostgresFixture {
         run("DROP VIEW half; SET tidewater.dialect = 'duckdb'");
         run(shown + end);
         assertThat(run("FROM half")).containsExactly("3");
+    }
+
+    @Test
+    void twoReplacementsAtOnceMakeNoCycle() throws SQLException {
+        run("CREATE TABLE east (n INT) WITH (partitions = 1); CREATE TABLE west (n INT) WITH (partitions = 1)");
+        run("CREATE VIEW of_east AS FROM east; CREATE VIEW of_west AS FROM west");
+
+        var first = CompletableFuture.supplyAsync(() ->
+                catchThrowable(() -> run(other, "CREATE OR REPLACE VIEW of_east AS FROM east UNION ALL FROM of_west")));
+        Throwable second =
+                catchThrowable(() -> run("CREATE OR REPLACE VIEW of_west AS FROM west UNION ALL FROM of_east"));
+
+        assertThat(Stream.of(first.join(), second).filter(Objects::nonNull))
+                .singleElement()
+                .asString()
+                .contains("read itself");
+        assertThat(run("FROM of_east, of_west")).isEmpty();
     }
 
     @Test

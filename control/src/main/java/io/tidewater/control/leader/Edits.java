@@ -8,10 +8,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -176,7 +179,25 @@ final class Edits {
         List<TableDefinition> after = Stream.concat(
                         before.stream().filter(other -> other.id() != table.id()), Stream.of(table))
                 .toList();
+        Map<String, PlainView> views = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        after.forEach(each ->
+                each.plainViews().stream().filter(_ -> each.isLive()).forEach(view -> views.put(view.name(), view)));
+        for (PlainView view : table.plainViews()) {
+            boolean isNew =
+                    current == null || !current.definition().plainViews().contains(view);
+            if (isNew && reads(view, view.name(), views, new HashSet<>())) {
+                return Problem.of(ErrorCode.INVALID_SQL, "The view %s would read itself".formatted(view.name()));
+            }
+        }
         return Capacity.refusal(before, after, memoryBytes);
+    }
+
+    /** Directly, or through other plain views. Only the controller sees two replacements that are made at once. */
+    private static boolean reads(PlainView view, String name, Map<String, PlainView> views, Set<String> seen) {
+        return view.sources().stream().filter(seen::add).anyMatch(source -> {
+            PlainView next = views.get(source);
+            return source.equalsIgnoreCase(name) || (next != null && reads(next, name, views, seen));
+        });
     }
 
     private static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {

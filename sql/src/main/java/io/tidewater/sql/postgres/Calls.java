@@ -260,6 +260,7 @@ final class Calls {
         boolean areTyped = left.kind() != Kind.UNKNOWN && right.kind() != Kind.UNKNOWN;
         return !left.isPadded()
                 && !right.isPadded()
+                && !((left.hasMixedScales() || right.hasMixedScales()) && (left.hasOpenScale() || right.hasOpenScale()))
                 && switch (call.name()) {
                     case "*" -> areTyped && Conversions.scaleOf(left) + Conversions.scaleOf(right) <= MAX_PRODUCT_SCALE;
                     case "%", "mod" ->

@@ -33,13 +33,11 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -321,9 +319,6 @@ final class Ddl {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
             }
-            if (leadTo(sources, create.name(), new HashSet<>())) {
-                throw SqlErrors.invalid("The view %s would read itself", create.name());
-            }
             String sql = statement.substring(create.start()).strip();
             // A new ID tells a PostgreSQL block that has read the old view that the name has another meaning.
             PlainView view = new PlainView(newId(), create.name(), sql, sources);
@@ -340,17 +335,6 @@ final class Ddl {
             Definitions.Move move = Definitions.movePlainView(old.table(), old.plainView(), table, view);
             propose(() -> cluster.moveViews(move.from(), move.to(), query.deadline()), query);
         }
-    }
-
-    /** Whether the name is one of these sources, or is read by a plain view among them. */
-    private boolean leadTo(List<String> sources, String name, Set<String> seen) {
-        return sources.stream()
-                .filter(seen::add)
-                .anyMatch(source -> source.equalsIgnoreCase(name)
-                        || names.findKnown(source)
-                                .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW
-                                        && leadTo(entry.plainView().sources(), name, seen))
-                                .isPresent());
     }
 
     private void alter(Command.AlterTable alter, RunningQuery query) {
