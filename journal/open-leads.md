@@ -4,6 +4,7 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 
 | Part | Lead | From |
 |---|---|---|
+| Reads | A saved copy of a backlog is not compared with the log's bytes. Copies that were put into older snapshots of all three disks during an outage gave wrong rows. That is beyond the promised faults | Seen once |
 | Store | A way to the store that leads to an up-to-date copy for just a commit's PUT, and back before its last look, goes unnoticed. A deletion that is under way still lands too | Reading |
 | Store | Only commits and edits are put to the voters. A leader on a copy can raise the epoch ceiling there for some seconds, and views' manifests are not checked | Reading |
 | Store | A leader that dies between seeing a successor's record and committing that leaves the next to serve in an outage | Reading |
