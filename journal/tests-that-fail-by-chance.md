@@ -151,3 +151,8 @@ But its gaps kept moving with the newest rows, which `--tight` pushes out of the
 | The same, 32 cores | 90 ms | 237 ms | 56 ms | 7 s, and no violation |
 
 So that load is too much for those cores, and nothing was changed. The other work on the machine differed, so the first three rows do not rank the builds.
+
+## A marker that was gone too soon
+
+In one of two full runs, `ErasureTest` found no marker on the node that it had stopped, and the class's later tests then failed for want of that node. The test before it starts an ERASE and does not wait for it.
+That scrubs each node's whole log, and so probably the next test's durable rows too. This is inferred from the tests' order and times, and was not reproduced. The test now runs first, with the same assertions.

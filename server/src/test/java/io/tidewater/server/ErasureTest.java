@@ -32,12 +32,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ERASE and PURGE, against a twin table that never had the rows, and against the bytes in every file of the nodes and the store. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ErasureTest {
     private static final List<String> QUERIES = List.of(
             "FROM @",
@@ -152,7 +156,9 @@ class ErasureTest {
         assertThat(List.of(pending, rows(total))).containsOnly(before);
     }
 
+    /** It comes first, since another test's unfinished ERASE would scrub the node's whole log before it stops. */
     @Test
+    @Order(1)
     void aNodeThatIsDownHoldsItBackByNameWhileTheOthersAreScrubbed() {
         MarkerSearch marker = new MarkerSearch("zqdownmark");
         run(
