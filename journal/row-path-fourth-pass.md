@@ -57,3 +57,32 @@ though two of those waited longer for their host than the first of these. The ca
 `halyard`'s median ack is 3 ms slower, which matches the price of [longer rounds](cache-misses.md). Peak memory is 8% higher at the median, and 1% between the calm runs.
 
 Billing's totals in the burst are now faster than 0.4.0's, where they took twice as long. Tiny batches follow the host more than the build: between the calm runs their peak is 4% lower, with 12% more rows for each CPU-second.
+
+## A longer burst, with and without less inlining
+
+710295fe then took turns with itself plus `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150`, on the same kind of machine. No answer was wrong.
+A local cluster's nodes get their flags from `NodeSize`, so a first try that set them only in `bin/tidewater` never reached the nodes.
+
+```sh
+bench/measure halyard-burst:60 --warmup 90 --progress --set node.real_time=false
+bin/tidewater bench-reads native native --warmup 8 --seconds 15   # a fresh cluster on six cores; the second line counts
+```
+
+| | As it is | Less inlining |
+|---|---|---|
+| Seconds waited for the host, in the burst | 177; 8; 431 | 1; 11; 42 |
+| Thousand rows for each CPU-second | 364; 466; 413 | 520; 479; 474 |
+| The nodes' cores | 10.8; 8.5; 9.7 | 7.6; 8.3; 8.4 |
+| Of those, C2 | 0.65; 0.61; 0.59 | 0.30; 0.32; 0.33 |
+| Write-to-answer p50, ms | 664; 76; 139 | 28; 207; 143 |
+| Its p99 (limit 100) | 2,920; 1,382; 1,901 | 1,407; 1,453; 2,769 |
+| Other limits missed | durable ack and view; none; none | none; none; none |
+| Thousand lookups a second | 126; 126; 130 | 122; 138; 120 |
+| The nodes' cores meanwhile, writes included | 3.90; 3.93; 3.90 | 3.94; 3.99; 3.94 |
+
+The medians differ by 16%, but the host was much busier for the plain build. In the one pair with like hosts the flags gain 3%, which is no more than the compiler's 0.3 cores.
+C2 was still at work in the measured minute, so this says nothing of fully warm nodes. Lookups differ by less than their spread. The flags were not adopted.
+
+**Every run missed the write-to-answer limit, also on a calm host, and the slow steps follow the disk.** In good steps of 5 s a write took under 1 ms and discards about 0.2 s.
+In bad ones a write took 15 to 40 ms, discards took 2 to 7 s, and the disk mostly wrote 500 to 850 MB/s, where the burst needs about 870. The three nodes and the store share that disk.
+Whether discards cause this or only wait in the same queue was not tested, and 0.4.0 was not run for this long.
