@@ -193,3 +193,4 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [rows-under-an-old-floor](rows-under-an-old-floor.md) | An upgrade from 0.2.0 with expired rows in the log |
 | [row-path-redesigns](row-path-redesigns.md) | What blocks, two chains of seals and the pacer gained together, and what got worse |
 | [runs-300-nodes](runs-300-nodes.md) | 300 machines from a cold start, and through faults |
+| [row-path-fourth-pass](row-path-fourth-pass.md) | The burst against 0.4.0: cheaper, but every longer run missed its limit |

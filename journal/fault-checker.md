@@ -229,3 +229,8 @@ The later build had [a real level 6](feature-level.md#trying-a-real-later-build)
 | A raise during an outage, and then all nodes on the earlier build | | [Every voter set its log aside](feature-level.md#trying-a-real-later-build) |
 | Backlog copies after all nodes were killed, with flipped bits, and left over in a restore | | Every answer right |
 | Backlog copies put into older snapshots of all three disks, during an outage | | Wrong rows. The controller had gone back too, so positions were given again in the same history, and a copy is not compared with the log's bytes. That is beyond the faults that are promised, and is left |
+| The raise during an outage and the return of all nodes, after the fix | | The earlier build did not start, and the later one finished the raise |
+| 18 `durable` writers, with one node's uploads delayed or cut, and each node paused and killed. Then all disks were lost | 2,836 | Every row was there once |
+| `check --faults rolling-upgrade` after its fix, at a fifth of the load: 9 nodes to the later build and back, twice | 139,233 | No violation |
+| `check --tight`, 5 nodes, `cc6be558`, seed 7104, 337 s, 10 kinds of fault | 260,691 | No violation |
+| An earlier tester's own recorder, 5 nodes, `cc6be558`, seed 19491, 10 minutes, 83 faults of 20 kinds | 270,522, and 91,262 by rival producers | Its verdict was "broken", for two reads whose cut lay before their `since`. Both gave their own `at`, with position 0 where `since` had the partition's first start record. No row lies between those, and their rows were right. No other rule was broken |
